@@ -3,7 +3,8 @@
 **The problem.** On separate machines the deciding thread took 24 to 29 µs a run, so it would be full near 37,000 runs a second.
 A follower's replaying thread was the next wall, at half that time. The goal was 0.4 of each.
 
-**The result.** The deciding thread takes about 0.6 of its old time, and a follower 0.3.
+**The result.** The deciding thread takes 0.54 to 0.62 of its old time, which misses the goal, and a follower's 0.28 to 0.39.
+The process takes about as much CPU as before. Nothing has run on separate machines.
 
 ## What was not built
 
@@ -39,9 +40,25 @@ early would need kills in the index, and would bypass the fair queue. Screening 
 These replay 600,000 commits of `tidewater` at scale 10, after 25 s of warm-up. Each row is a pair that ran at the same time on four cores of a
 virtual AMD EPYC, whose load average was 30 to 170 on 32 cores. Times are the thread's CPU time for a commit, in µs. Only ratios mean much, and they vary by about 0.05.
 
-The three stages together took 7.4 against 12.2.
+| step | deciding: before, after | ratio | a follower: before, after |
+| --- | --- | ---: | --- |
+| sealing and encoding on another thread, which takes 5.0 | 16.3, 13.2 | 0.81 | |
+| then the index on another, which takes 1.4; a follower also decodes on others | 12.0, 10.8 | 0.90 | 6.3, 2.5 |
+| then screening | 11.8, 8.7 | 0.74 | |
+| ids compared by hash, commits logged as they came, no repeated keys | 9.3, 8.5 | 0.91 | |
+| chains of 32 bits that are loaded ahead, and workers' totals in a slice | 9.7, 9.4 | 0.97 | |
+| *lost:* a run's usual messages made with its calls (21b7b8a), in two pairs | 8.0, 7.9; 7.1, 8.5 | 0.99; 1.21 | |
+| release 0.3 against the three stages alone | 12.2, 7.4 | 0.61 | 8.6, 2.9 |
+| against all the steps, while a run took 272 bytes, in two pairs | 15.5, 9.6; 14.0, 8.5 | 0.62; 0.60 | 7.6, 2.2; 7.8, 2.2 |
+| against all the steps, with a run packed into 256 bytes again | 14.0, 7.5 | 0.54 | 6.8, 2.6 |
 
-With the three stages built (0f29aa4), the log, the replies and the last snapshot had the same digests as release 0.3's, over 1.4M commits. No later step or choice of stages changed them.
+The first three rows are of one binary, with `-stages`. Without screening it loads no lookups ahead across calls, so it starts from more than release 0.3 took.
+Two new fields had moved runs into a size class that is not aligned to lines of the cache. That hid the gain of the small steps, and a test now guards it.
+
+In a whole cluster on those four cores, `commit-path` at 3,100 to 3,700 commits a second kept the thread busy for 63 and 56 µs a commit before, and 37 and 50 after.
+That is wall time, with Raft and small batches. The sequencers' CPU for a commit was the same: 223 and 195 µs before, and 193 and 227 after.
+
+With the three stages built (0f29aa4), the log, the replies and the last snapshot had the same digests as release 0.3's, over 1.4M commits. No choice of stages changes them.
 
 I had guessed that allocation was a tenth of the thread, from the profile, and that moving it would gain that. A line that another core has written costs as much as a fresh one.
 
@@ -51,11 +68,31 @@ when the queue is short. Together they would not reach 0.4. That needs the reser
 
 ## Mistakes that were planted
 
-Each was made in the real code, one at a time, and the simulation was run for up to 200 seeds. Its checker sees only what clients saw, and missed
+Each was made in the real code, one at a time, and the simulation was run for 100 to 160 seeds, or until one failed. Its checker sees only what clients saw, and missed
 several at first. So it now also replays the log on one thread, and it screens calls by the indexes of earlier terms and with tiny rings.
 
-Each was caught, by the simulation or by a test of the ledger.
+| mistake | the simulation | a test of its package |
+| --- | --- | --- |
+| the changes after a screening are ignored | 16 of 20 seeds: a second receipt | |
+| the index publishes its position before its keys | 5 of 20: a run saw a state that was not current | |
+| the same for ended ids alone: the ring is not asked | 3 of 20: a run went back an attempt | |
+| a screened call is not tested against what is forgotten | 1 of 20 | the validator against a map |
+| a screening by another term's index is trusted | 1 of 100: a second receipt | two leaders |
+| a screening older than the ring, or than an import, is trusted | missed | two leaders; the validator against a map |
+| an early answer to a check names an uncommitted head | 13 of 20 | `TestOnlyACleanCheckIsAnsweredAheadOfTheLog` |
+| a snapshot lacks the keys that are not indexed yet | 6 of 20 | |
+| a snapshot lacks the keys that are overwritten meanwhile | 4 of 20 | |
+| a snapshot lacks an import that is being merged | 1 of 100 | `TestAFrozenTableIsUnchangedByLaterWrites` |
+| a snapshot takes the hash before it is sealed | 6 of 20 | |
+| a change of voters takes a batch's index | 2 of 20: the core panics, as it should | |
+| claimed indexes outlive the term | missed | `TestClaimsEndWithTheTerm`, written for this |
+| an import's validated keys are not watched | missed | `TestACommitBetweenTheStepsOfAnImportDoomsIt` |
+| the watch misses another import | missed | `TestOfTwoLargeImportsOfOnePathOnlyOneIsPublished` |
+| an attached import is not asked | missed | `TestALargeImportIsPublishedInBoundedSteps` |
+| a large import ignores those who hold its keys | missed | `TestALargeImportWaitsForTheHolderOfOneOfItsKeys` |
 
-The first two are the same mistake as reading the position after the lookups, and that one stays among the simulation's planted bugs.
+An empty cell was not tried. The simulation's imports are small and rare, and a conflict seldom falls between two of their steps.
+
+The second has the same effect as reading the position after the lookups. That one stays among the simulation's planted bugs.
 `TestEveryKindOfWaitTogether` also runs two leaders on the same calls, one with a pipeline that lags at random, and compares their logs, replies and snapshots.
 A race between the sealer and the deciding thread cannot show in one thread. A cluster built with the race detector ran `scramble`, `hot-files` and `commit-path`, and reported none.

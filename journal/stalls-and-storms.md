@@ -6,7 +6,18 @@ could flood it with calls. A benchmark of the ledger at that size found the step
 `BenchmarkStalls` has 1.1M live runs on 1,000 workers, 1M directories and 16M changed keys. These are the thread's CPU
 times for its longest step, in ms. Both versions ran at the same time on a virtual AMD EPYC that was busy with other work.
 
-Losing 333 workers took 10,936 and takes 40. Capturing a snapshot took 382, and publishing 2M files 920.
+| step | release 0.3, two runs | now, two runs |
+| --- | ---: | ---: |
+| losing 30 workers | 785, 969 | 48, 32 |
+| losing 333, a zone | 9,585, 10,824 | 47, 32 |
+| capturing a snapshot | 383, 371 | 82, 92 |
+| a batch of 1,000 commits just after that | 47, 47 | 5, 5 |
+| publishing 2M files in 100,000 directories | 1,449, 999 | **224, 205** |
+| logging one chunk of those | 24, 24 | 19, 21 |
+| a batch of acceptances, while the tables grow | 35, 65 | 49, 28 |
+| each second's sweep | 20, 14 | 30, 21 |
+
+The goal was 100 for every step, and publishing misses it. The sweep has become slower. The first run had runs that were not aligned in the cache, and I did not find the rest.
 
 ## Lost workers
 
