@@ -59,6 +59,7 @@ In a whole cluster on those four cores, `commit-path` at 3,100 to 3,700 commits 
 That is wall time, with Raft and small batches. The sequencers' CPU for a commit was the same: 223 and 195 µs before, and 193 and 227 after.
 
 With the three stages built (0f29aa4), the log, the replies and the last snapshot had the same digests as release 0.3's, over 1.4M commits. No choice of stages changes them.
+The steps up to 8363da1 were compared in the same way with the code just before the pipeline, and changed none.
 
 I had guessed that allocation was a tenth of the thread, from the profile, and that moving it would gain that. A line that another core has written costs as much as a fresh one.
 

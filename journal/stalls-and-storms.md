@@ -6,18 +6,19 @@ could flood it with calls. A benchmark of the ledger at that size found the step
 `BenchmarkStalls` has 1.1M live runs on 1,000 workers, 1M directories and 16M changed keys. These are the thread's CPU
 times for its longest step, in ms. Both versions ran at the same time on a virtual AMD EPYC that was busy with other work.
 
-| step | release 0.3, two runs | now, two runs |
+| step | release 0.3 | now |
 | --- | ---: | ---: |
-| losing 30 workers | 785, 969 | 48, 32 |
-| losing 333, a zone | 9,585, 10,824 | 47, 32 |
-| capturing a snapshot | 383, 371 | 82, 92 |
-| a batch of 1,000 commits just after that | 47, 47 | 5, 5 |
-| publishing 2M files in 100,000 directories | 1,449, 999 | **224, 205** |
-| logging one chunk of those | 24, 24 | 19, 21 |
-| a batch of acceptances, while the tables grow | 35, 65 | 49, 28 |
-| each second's sweep | 20, 14 | 30, 21 |
+| losing 30 workers | 769 to 969 | 24 to 48 |
+| losing 333, a zone | 9,585 to 10,824 | 26 to 47 |
+| capturing a snapshot | 131 to 557 | 76 to **112** |
+| a batch of 1,000 commits just after that | 21 to 47 | 1 to 5 |
+| publishing 2M files in 100,000 directories | 768 to 1,449 | **152 to 224** |
+| logging one chunk of those | 24 to 29 | 19 to 30 |
+| a batch of acceptances, while the tables grow | 35 to 90 | 28 to 49 |
+| each second's sweep | 14 to 21 | 18 to 30 |
 
-The goal was 100 for every step, and publishing misses it. The sweep has become slower. The first run had runs that were not aligned in the cache, and I did not find the rest.
+Those are the ranges of four pairs. The goal was 100 for every step. Publishing misses it, and capturing is about at it: one more run took 27, and I did not find why it varies so.
+Loading 64 runs ahead in the sweep, in place of a page, gained nothing (8363da1).
 
 ## Lost workers
 

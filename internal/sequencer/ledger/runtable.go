@@ -153,17 +153,17 @@ func (t *runTable) all() iter.Seq[*run] { return t.from(0) }
 // from is all, but may leave out those below a serial.
 func (t *runTable) from(serial uint64) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
-		var room [runsAhead]uintptr
-		first := max(serial/pageRuns, t.firstPage) - t.firstPage
-		for _, page := range t.pages[min(first, uint64(len(t.pages))):] {
-			for i := 0; page != nil && i < pageRuns; i++ {
-				if i%runsAhead == 0 {
-					lines := prefetch.List(room[:0])
-					for _, r := range page.runs[i : i+runsAhead] {
-						lines = prefetch.AddStart(lines, r)
-					}
-					lines.Load()
-				}
+		var room [pageRuns]uintptr
+		for _, page := range t.pages[min(max(serial/pageRuns, t.firstPage)-t.firstPage, uint64(len(t.pages))):] {
+			if page == nil {
+				continue
+			}
+			lines := prefetch.List(room[:0])
+			for _, r := range &page.runs {
+				lines = prefetch.AddStart(lines, r)
+			}
+			lines.Load()
+			for i := range pageRuns {
 				if r := page.runs[i]; r != nil && !yield(r) {
 					return
 				}
