@@ -240,3 +240,20 @@ func TestASixthAttemptThatSearchesCannotLose(t *testing.T) {
 	c.prints(want, "cat", "saw")
 	c.ok("verify")
 }
+
+// The rival moves a match that the run has removed from its own copy, and so was never shown.
+func TestASearchOfAnEditedFileSurvivesAMerge(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.setPolicy("[[merge]]\npath = \"text\"\nrule = \"lines\"\n")
+	c.ok("tenant", "set", "checked", "--required-check", "true")
+	for _, tenant := range []string{"default", "checked"} {
+		c.put("text", "1\n2\n3\n4\nold\n")
+		b := c.open("--tenant", tenant)
+		b.exec("sed -i s/old/new/ text; ! rg -n old .")
+		c.sh("sed -i 1iunrelated text")
+		if receipt := b.commit(0); receipt.ConflictAborts != 0 {
+			t.Errorf("got %v", receipt)
+		}
+	}
+	c.ok("verify")
+}

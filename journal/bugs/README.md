@@ -5,6 +5,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | bug | area | state |
 | --- | --- | --- |
 | [What an agent did after `submit` landed](work-after-submit-lands.md) | branch | fixed |
+| [A search of an edited file conflicted with an edit that merged](search-trusts-a-file-time.md) | branch | fixed |
 | [A refresh counted as read before anyone had seen it](refresh-not-heard.md) | branch | fixed |
 | [A refresh that dropped nothing counted as an abort](refresh-after-override.md) | branch | fixed, unless the attempt holds its reads |
 | [A repair hid a rival's context value](repair-hides-listed-context.md) | branch | fixed |

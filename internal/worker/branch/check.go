@@ -50,6 +50,7 @@ func (b *Branch) inherit(from *Branch) error {
 		return from.failure
 	}
 	b.moveTo(from.version)
+	b.times.writes = from.times.writes
 	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
 	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
 	b.excused = map[string]bool{}
@@ -111,6 +112,7 @@ func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {
 	e, old := b.paths[m.Key], from.paths[m.Key].file
 	f := &file{mode: old.mode, byEntry: old.byEntry}
 	b.set(e, f, false)
+	f.revision = old.revision
 	e.tracked, e.replaced, f.edit = true, from.paths[m.Key].replaced, m.Edit
 	if m.Edit == nil || old.draft != nil || old.origin.stored != e.base {
 		f.origin = origin{lent{sealedFile: sealedFile{from, old}}, m.Key, &pb.Entry{Kind: pb.Entry_FILE, Size: uint64(old.size())}}

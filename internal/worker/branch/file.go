@@ -23,6 +23,9 @@ type file struct {
 	entry   *entry // nil once removed
 	handles int
 
+	// revision tells this state of the file from every other in the branch. Its time cannot, since that may move.
+	revision uint64
+
 	mode      uint32
 	writtenNs int64 // when the branch last changed or moved it; zero if it has not
 	mtimeNs   int64 // a time that the agent set or kept; zero if there is none

@@ -14,14 +14,14 @@ import (
 
 // An editedHit is about a file that the branch had edited when it first made a search.
 type editedHit struct {
-	writtenNs int64
-	hidden    agent.Hit // in the committed file
+	revision uint64
+	hidden   agent.Hit // in the committed file
 }
 
 // hide notes the committed hit of an edited file.
 func (b *Branch) hide(s *recordedSearch, hit agent.Hit) {
 	if e := b.paths[hit.Path]; e.isFile() && b.mayBeExcused(e) {
-		s.edited[hit.Path] = editedHit{e.file.writtenNs, hit}
+		s.edited[hit.Path] = editedHit{e.file.revision, hit}
 	}
 }
 
@@ -31,7 +31,7 @@ func (b *Branch) differsOnceMerged(s *recordedSearch) (string, error) {
 		path := s.differs()
 		edited, known := s.edited[path]
 		e := b.paths[path]
-		if !known || s.Differs() != path || !s.Keeps(path, agent.HitFile) || e.file == nil || e.file.writtenNs != edited.writtenNs || !b.mayBeExcused(e) {
+		if !known || s.Differs() != path || !s.Keeps(path, agent.HitFile) || e.file == nil || e.file.revision != edited.revision || !b.mayBeExcused(e) {
 			return path, nil
 		}
 		now, same, err := b.tryMerged(s, e)
@@ -39,7 +39,7 @@ func (b *Branch) differsOnceMerged(s *recordedSearch) (string, error) {
 			return path, err
 		}
 		s.Exchange(path, edited.hidden, now)
-		s.edited[path] = editedHit{edited.writtenNs, now}
+		s.edited[path] = editedHit{edited.revision, now}
 	}
 }
 

@@ -13,14 +13,17 @@ type times struct {
 	filetime.View
 	// lastWritten is the only file whose time may still move to the next second.
 	lastWritten *file
+	writes      uint64 // the last file revision
 }
 
-// stamp gives a file the time of a write.
+// stamp gives a file the time and the revision of a write.
 func (b *Branch) stamp(f *file) {
 	if last := b.times.lastWritten; last != nil && last != f {
 		b.settleTime(last)
 	}
 	b.times.lastWritten = f
+	b.times.writes++
+	f.revision = b.times.writes
 	f.writtenNs = b.times.Write(b.world.Now().UnixNano(), b.version)
 }
 
