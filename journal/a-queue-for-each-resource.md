@@ -4,3 +4,73 @@
 That took seats, boosts, overdrafts and the pacing of sleepers, and 107 of 200 modelled mixes still had a short window. Nothing looked at memory, so of 40 agents of 200 MB on a 4 GB worker, 24 were killed.
 
 **Design.** CPU, commits, starts, sandboxes and memory each have a fair queue, and a tenant starts a run when its own queues are short. It supersedes the workers' half of [one-measure-of-lag](one-measure-of-lag.md).
+
+| replaced | by |
+| --- | --- |
+| seats, of which a costly run took several | a count of each tenant's runnable threads, and two gates: one for starts, one for commits |
+| weights that doubled for each 5% of lag, and eight times the weight for a tenant within its share | a tag of CPU at each worker. Behind virtual time is 32 times the weight, and ahead a 32nd |
+| overdrafts of sandboxes and seats for tenants that lag | nothing |
+| one budget of time and one of sleepers for the whole worker | a token bucket for each tenant whose runs sleep |
+| the leader's list of lags in each heartbeat | nothing |
+
+The latency window stays, as the size of the gates. So does the leader's half: who yields, rations, and the holding of commits.
+
+## Each part by itself, in the model
+
+`go run ./internal/check/sharemodel -from 910001`. These seeds were used for tuning. The switches are in bfa9089. A difference of three mixes is noise.
+
+| 80 mixes of every flood | short | for a quiet tenant | windows short |
+| --- | ---: | ---: | ---: |
+| the first draft | 46 | 14 | 26.1% |
+| with work on a tenant's behalf in its tag, three levels of weight, and the discount | 41 | 10 | 18.9% |
+| that, without the discount | 43 | 11 | 21.0% |
+| that, without longer credit for a tenant with a backlog: dropped | 41 | 10 | 19.6% |
+| that, with refunds for attempts lost to others: kept | 38 | 9 | 17.5% |
+| that, with twice the queue for CPU and half that for calls | 37 | 9 | 19.3% |
+
+- **Virtual time as the highest tag** was wrong. One run of a light tenant moved it past everyone, so all were behind and none had priority.
+- **A window on live runs,** of twice the rate times the sleep, made 25 of 60 mixes short against 22 without it.
+- **Charging a commit for an attempt that its own tenant stopped early** gained nothing.
+- **The discount** is the old cliff at 95%: two floods with unlike runs each got 93 or 94% of their CPU, and one was then judged on commits. It helps two floods, and not forty.
+
+A prototype in the model alone had 18 of 60 mixes short where this had 22, on floods that touch no other tenant's files. It ordered runs within a tenant, pooled tags across workers, and saw a sleeper wake at once.
+Its goodput of 62.6% against 56.1% came half from letting a flood use three times `--slots`: with 1.1 times it was 59.5%. That was not copied, since it only renames the limit.
+
+## Sleepers still need pacing
+
+The first version had none, and the mixes above did not miss it. *Crowd* did: 40 tenants that are all over their shares, with runs that think for 3.3 s. A tenant whose queue for CPU dipped started its whole backlog
+before any of it woke. The switches are in 2c4f00d.
+
+| 8 to 12 crowds | windows short | median worst | goodput |
+| --- | ---: | ---: | ---: |
+| 0.3 | 7.0% | 77% | 95.9% |
+| no pacing | 28.8% | 65% | 95.4% |
+| no pacing, and no commits held at the leader | 35.5% | 56% | 95.2% |
+| paced only while the queue is too long, in inverse proportion | 15.9% | 64% | 96.7% |
+| paced while there is a backlog, from 1.5 times the ends with no queue to 0.5 with twice the wanted one: kept | 10.3% | 71% | 97.9% |
+| the same, with twice the wanted queue | 10.0% | 71% | 95.9% |
+| from 2 times to 0 | 19.5% | 67% | 97.7% |
+| the prototype | 2.9% | 86% | 99.1% |
+
+**So the crowd is somewhat worse than in 0.3.** The likely cause is that the kernel shares a tenant's CPU equally among its woken runs, so they end in clumps. The prototype served them in order.
+A CPU cgroup for each sandbox could do that. It was not tried: a starved run still uses up its time limit, and may hold a lock in the build cache.
+
+## Finishing in order
+
+A codemod edits and builds each package of a real Go module, on one worker of four cores with a warm cache. The machine was loaded, so only neighbouring trials compare.
+
+| a tenant's queue for CPU counts | packages | four at a time | all at once | runs under way |
+| --- | ---: | ---: | ---: | ---: |
+| runs | 222 | 44 s, 62 s | 60 s, 71 s, 106 s | 5 to 8 |
+| runnable threads: kept | 100 | 26.6 s, 26.5 s | 26.7 s, 29.5 s | 3 to 6 |
+
+Counting runs was not enough: each build fills the cores alone, and those beside it compile the same dependencies. Before either, a sandbox that was once seen asleep, perhaps in a call to the mount, was seldom looked at again.
+With a queue of only one thread more than the cores, five long builds would keep out their tenant's `ls`. So the queue grows by one for each 2 s of its youngest run's age.
+
+## Memory
+
+A run claims the mean of what its tenant's runs hold, or of their recent peaks. That alone landed all 40 agents on four cores, because only five start at once, and they are measured before the next.
+On 32 cores, 33 would start unmeasured. So in a burst each claims 256 MiB until it stops growing.
+
+- Letting a tenant below its part always start would share memory sooner, by evicting half of another's runs. Waiting loses no paid work, so it waits.
+- Runs that start small together and grow much later are still evicted the first time. Starting an evicted attempt again would cure that, and needs the leader.

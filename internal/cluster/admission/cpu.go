@@ -15,8 +15,8 @@ import (
 const (
 	// A tenant's weight is multiplied or divided by cpuPriority.
 	cpuPriority = 32
-	// A tag stays between creditTicks behind virtual time and debtTicks ahead of it.
-	creditTicks, debtTicks = 3, 20
+	// A tag stays within this many ticks of virtual time. With less, one run of a light tenant would put it ahead.
+	creditTicks = 20
 	// Attempts that lost to other tenants are refunded, up to this part of what the tenant goes on to use.
 	refundPart = 0.3
 	// A tenant that leaves turns at the gate for commits unused pays this part of its work. The promise owes it
@@ -94,7 +94,7 @@ func (c *Controller) advanceCPUTime(lines []*line) {
 // that weight until the tick after its next has started.
 func (c *Controller) weighCPU(l *line) float64 {
 	tick := float64(c.cores) * float64(TickInterval) / c.weight // of virtual time, if all tenants compute
-	l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-creditTicks*tick), c.cpuTime+debtTicks*tick)
+	l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-creditTicks*tick), c.cpuTime+creditTicks*tick)
 	switch {
 	case l.runs == 0 || l.cpu.tag < c.cpuTime-tick:
 		return l.weight * cpuPriority
