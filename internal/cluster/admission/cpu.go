@@ -10,11 +10,11 @@ import (
 //
 // The kernel divides the cores by weight among the threads that are runnable. It forgets at once, and it does not see
 // what the worker and other nodes do for a tenant. So each tenant has a tag: all its work, over its weight. Those whose
-// tags are behind virtual time go first, and those that are ahead get what the others leave.
+// tags are behind virtual time go first, and those that are ahead go last.
 
 const (
 	// A tenant's weight is multiplied or divided by cpuPriority.
-	cpuPriority = 32
+	cpuPriority = 8
 	// A tag stays within this many ticks of virtual time. With less, one run of a light tenant would put it ahead.
 	creditTicks = 20
 	// Attempts that lost to other tenants are refunded, up to this part of what the tenant goes on to use.

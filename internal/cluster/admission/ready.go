@@ -50,7 +50,7 @@ func (c *Controller) wantsRun(q *queue) bool {
 }
 
 // refill gives a tenant whose runs sleep its starts for one tick. They settle at the rate at which its runs end, with a
-// queue that would last as long as they sleep. Its weight's part of the cores is the least rate to begin from.
+// queue of twice the usual length. Its weight's part of the cores is the least rate to begin from.
 func (c *Controller) refill(q *queue) {
 	if !q.sleeps() {
 		q.tokens = 0
@@ -58,7 +58,7 @@ func (c *Controller) refill(q *queue) {
 	}
 	part := float64(c.cores) * q.line.weight / c.weight
 	rate := max(q.ends.at(c.ticks), part*float64(TickInterval)/float64(q.usualCPU+q.usualWork))
-	length := float64(c.excess(q)) / max(rate*min(q.sleep-queueTicks, usualWait/2), 1)
+	length := float64(c.excess(q)) / max(rate*queueTicks, 1)
 	starts := 0.0
 	if length < 2 {
 		starts = rate * (1 + (1-length)/2)
