@@ -131,6 +131,9 @@ func (r *Report) PrintFairness(out io.Writer) {
 	for _, portion := range worst[:min(len(worst), printedPortions)] {
 		fmt.Fprintf(out, "  %v\n", &portion)
 	}
+	if f.Idle != nil {
+		fmt.Fprintf(out, "  %v\n", f.Idle)
+	}
 	if f.NoAllowance != nil {
 		fmt.Fprintf(out, "  With no allowance, %v\n", f.NoAllowance)
 	}

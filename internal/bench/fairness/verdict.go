@@ -23,13 +23,15 @@ type Verdict struct {
 	SaturatedWindows int `json:"saturated_windows"`
 	// ShortWindows counts those that break the promise.
 	ShortWindows int `json:"short_windows"`
-	// Worst is the worst of Tenants, and NoAllowance what it would be with none of the five allowances.
+	// Worst is the worst of Tenants and Idle, and NoAllowance what it would be with none of the five allowances.
 	// Each is nil if nothing was judged.
 	Worst       *Portion `json:"worst"`
 	NoAllowance *Portion `json:"worst_without_allowances"`
 	// Tenants has the worst window of each tenant and resource that was judged.
 	Tenants []Portion `json:"tenants"`
-	Held    Held      `json:"held"`
+	// Idle is the worst window in which the whole cluster was under the floor on goodput, or nil. It names no tenant.
+	Idle *Portion `json:"idle,omitempty"`
+	Held Held     `json:"held"`
 
 	books *books
 }
@@ -53,6 +55,9 @@ func (p *Portion) String() string {
 	if p == nil {
 		return "no window was judged"
 	}
+	if p.Tenant == "" {
+		return fmt.Sprintf("the cluster was nearly idle in the 10 s from %.1f s: it landed %.4g commits, with a demand of %.4g", p.StartS, p.Got, p.Demand)
+	}
 	unit := map[Resource]string{Commits: "commits", CPU: "CPU seconds"}[p.Resource]
 	return fmt.Sprintf("tenant %q got %.0f%% of its share in the 10 s from %.1f s: %.4g of %.4g %s, with a demand of %.4g and %.0f%% of its other share",
 		p.Tenant, math.Floor(100*p.Ratio), p.StartS, p.Got, p.Share, unit, p.Demand, math.Floor(100*p.Other))
@@ -66,9 +71,13 @@ func worse(a, b *Portion) *Portion {
 	return a
 }
 
-// Shortfalls returns the portions in Tenants that break the promise.
+// Shortfalls returns the portions in Tenants that break the promise, and Idle.
 func (v *Verdict) Shortfalls() []Portion {
-	return slices.DeleteFunc(slices.Clone(v.Tenants), func(p Portion) bool { return p.Ratio >= Promised })
+	short := slices.DeleteFunc(slices.Clone(v.Tenants), func(p Portion) bool { return p.Ratio >= Promised })
+	if v.Idle != nil {
+		short = append(short, *v.Idle)
+	}
+	return short
 }
 
 // String sums up a verdict in three lines.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 func at(seconds float64) time.Time {
@@ -274,17 +273,21 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	}
 }
 
-func TestKnownAHolderThatStopsAQuietTenantIsTakenForHarmless(t *testing.T) {
-	s := soundStory()
-	s.neighbours(10)
-	s["squat"].Sent = at(19)
-	for _, e := range s {
-		if e.Kind == kindRun && e.Job.Tenant == heldTenant && e.Sent.After(at(19)) && e.Sent.Before(s["squat"].Got) {
-			e.Got = s["squat"].Got.Add(time.Millisecond) // The tenant lands nothing for as long as the holder lives.
+func TestOnlyARunWithReserveMayBeKilledForStoppingAFewCommits(t *testing.T) {
+	for label, wrong := range map[string]bool{"reserve": false, "squat": true} {
+		s := soundStory()
+		s.neighbours(10)
+		holder := s["squat"]
+		holder.Sent, holder.Job.Label = at(19), label
+		for _, e := range s {
+			if e.Kind == kindRun && e.Job.Tenant == heldTenant && e.Got.After(at(19)) && e.Sent.Before(holder.Got) {
+				e.Got = holder.Got.Add(time.Millisecond) // The tenant lands nothing for as long as the holder lives.
+			}
+		}
+		if found := check(s.events()).violations["5 fairness"]; (found != nil) != wrong {
+			t.Errorf("%s: %v", label, found)
 		}
 	}
-	found := check(s.events()).violations["5 fairness"]
-	known.Issue(t, found == nil, found)
 }
 
 func TestALongWaitDoesNotHideThatTheLeadersClockJumpedBack(t *testing.T) {
