@@ -8,7 +8,7 @@ That took seats, boosts, overdrafts and the pacing of sleepers, and 107 of 200 m
 | replaced | by |
 | --- | --- |
 | seats, of which a costly run took several | a count of each tenant's runnable threads, and two gates: one for starts, one for commits |
-| weights that doubled for each 5% of lag, and eight times the weight for a tenant within its share | a tag of CPU at each worker. Behind virtual time is 32 times the weight, and ahead a 32nd |
+| weights that doubled for each 5% of lag, and eight times the weight for a tenant within its share | a tag of CPU at each worker. Behind virtual time is 8 times the weight, and ahead an eighth |
 | overdrafts of sandboxes and seats for tenants that lag | nothing |
 | one budget of time and one of sleepers for the whole worker | a token bucket for each tenant whose runs sleep |
 | the leader's list of lags in each heartbeat | nothing |
@@ -47,12 +47,23 @@ before any of it woke. The switches are in 2c4f00d.
 | no pacing | 28.8% | 65% | 95.4% |
 | no pacing, and no commits held at the leader | 35.5% | 56% | 95.2% |
 | paced only while the queue is too long, in inverse proportion | 15.9% | 64% | 96.7% |
-| paced while there is a backlog, from 1.5 times the ends with no queue to 0.5 with twice the wanted one: kept | 10.3% | 71% | 97.9% |
+| paced while there is a backlog, from 1.5 times the ends with no queue to 0.5 with twice the wanted one, which lasts as long as they sleep | 10.3% | 71% | 97.9% |
 | the same, with twice the wanted queue | 10.0% | 71% | 95.9% |
 | from 2 times to 0 | 19.5% | 67% | 97.7% |
 | the prototype | 2.9% | 86% | 99.1% |
 
-**So the crowd is somewhat worse than in 0.3.** The likely cause is that the kernel shares a tenant's CPU equally among its woken runs, so they end in clumps. The prototype served them in order.
+That queue then proved too long on real processes. Forty tenants offered `tidewater`'s runs to four workers on four shared cores, and one flooded tenfold. One trial each, with the machine's load between 90 and 185:
+
+| | windows saturated, and short | worst | quiet tenants' median added wait |
+| --- | ---: | ---: | ---: |
+| 0.3, which happened to be hardly saturated | 19, 0 | 84% | 50 ms |
+| a queue as long as the sleep, and a priority of 32 | 405, 98 | 56% | 520 to 710 ms |
+| a queue of a quarter of a second, and a priority of 8: kept | 322, 13 | 71% | 120 to 240 ms |
+
+Each change alone gave about 150 ms in a shorter trial. Hundreds of a flood's runnable processes slow other tenants whatever their weights, which the model does not show. The cause was not traced.
+The last row did not lower the weight of a tenant that is ahead, which the kept code does. Raising the credit for CPU from 3 ticks to 20 was a wrong guess at the cause, and was kept since the model shows no harm.
+
+**So the crowd is worse than in 0.3.** CROWD The likely cause is that the kernel shares a tenant's CPU equally among its woken runs, so they end in clumps. The prototype served them in order.
 A CPU cgroup for each sandbox could do that. It was not tried: a starved run still uses up its time limit, and may hold a lock in the build cache.
 
 ## Finishing in order

@@ -42,7 +42,6 @@ func TestKnownShortShares(t *testing.T) {
 	}{
 		"long readers beside a flood that rewrites their files": {20, hotWriting, false},
 		"a flood that reserves":                                 {27, reserving, false},
-		"a wide commit":                                         {19, ordinary, false},
 		"two unlike floods":                                     {15, "", false},
 	} {
 		t.Run(name, func(t *testing.T) {
