@@ -37,7 +37,13 @@ const (
 	storyCycle = 24
 )
 
-func storyOf(seed uint64) story { return story(seed % storyCycle) }
+// storyOf gives the last three numbers to floodIsPaced too, since few of its seeds reach its rarest events.
+func storyOf(seed uint64) story {
+	if seed%storyCycle >= storyCycle-3 {
+		return floodIsPaced
+	}
+	return story(seed % storyCycle)
+}
 
 func (s *simulation) startStory() {
 	tell := [storyCount]func(){
