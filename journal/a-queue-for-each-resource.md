@@ -63,7 +63,7 @@ That queue then proved too long on real processes. Forty tenants offered `tidewa
 Each change alone gave about 150 ms in a shorter trial. Hundreds of a flood's runnable processes slow other tenants whatever their weights, which the model does not show. The cause was not traced.
 The last row did not lower the weight of a tenant that is ahead, which the kept code does. Raising the credit for CPU from 3 ticks to 20 was a wrong guess at the cause, and was kept since the model shows no harm.
 
-**So the crowd is worse than in 0.3.** CROWD The likely cause is that the kernel shares a tenant's CPU equally among its woken runs, so they end in clumps. The prototype served them in order.
+**So the crowd is worse than in 0.3.** The kept code has 10.5% of windows short, a median worst of 71% and a goodput of 98.9%. The likely cause is that the kernel shares a tenant's CPU equally among its woken runs, so they end in clumps. The prototype served them in order.
 A CPU cgroup for each sandbox could do that. It was not tried: a starved run still uses up its time limit, and may hold a lock in the build cache.
 
 ## Finishing in order
@@ -85,3 +85,21 @@ On 32 cores, 33 would start unmeasured. So in a burst each claims 256 MiB until 
 
 - Letting a tenant below its part always start would share memory sooner, by evicting half of another's runs. Waiting loses no paid work, so it waits.
 - Runs that start small together and grow much later are still evicted the first time. Starting an evicted attempt again would cure that, and needs the leader.
+
+## Results
+
+`-seeds 200 -from 930001`, which were not used for tuning, under the [stricter judge](bugs/judge-is-lenient.md). The leader's rules for reservations also changed between the two.
+
+| | 0.3 | now |
+| --- | ---: | ---: |
+| mixes short for a tenant that never floods | 42 | 36 |
+| short for anyone | 105 | 105 |
+| mean goodput | 55.6% | 56.4% |
+| mixes in which those tenants' p99 of wait to start is over 2 s | 12 | 1 |
+| named constants in admission and the worker's meters | 50 | 48 |
+
+**The aim of 10 and 60 short mixes is missed, and so is that of half the constants.** Most that remain have floods that contend for files, fill the sandboxes, or compute for seconds on one or two cores.
+
+On real processes, `noisy-tenant` at `--rate 150` had no short window in nine variants, all but `reservations`, with one seed each. The worst for a quiet tenant was 94%. That was before the priority went from 32 to 8.
+`commit-path` landed 2,736 and 2,212 commits a second with 256 and 4,096 agents, and 0.3 beside it 2,348 and 1,883. The leader had changed too.
+With 40 tenants, a tenfold flood, and the leader and a worker killed, the kept code had none of 310 saturated windows short, and 84% at worst, in one trial.
