@@ -73,6 +73,7 @@ Ten processes and the client shared 4 cores of a machine whose load average was 
 | earlier drain ratios, inline | 0.82 to 1.41 in ten pairs, with direct windows of 512 to 8,192. The two below 1 were 0.82 and 0.86 |
 | earlier drain ratios, a shell command | 0.93 to 1.40 in eight pairs |
 | `chaos --campaign --seed 8046 --only gateway,worker,all,zone,leader` | 32 faults and 19,059 runs with no violation. Four runs ended `worker_lost`, and none landed twice |
+| every node killed five times in 22 s (`--seed 5 --only kill:all --faults 5`) | of 685 runs, none landed twice, and 23 ended `worker_lost`. Each of those had lost two workers. The trial now demands that |
 
 Ratios above 1 do not mean that the queue is faster than the cluster: the direct client shares the cores, and its window is fixed.
 The first chaos trial reported that nothing committed behind a delayed leader. Its own probe gave up after 1 s, and now waits for 10.

@@ -236,7 +236,7 @@ func (l *queuedLoad) judgeRun(
 	case committed && receipt.Fork < before.Version:
 		return "did not see the run that it waited for"
 	case receipt.Reason == api.ReasonPredecessorFailed:
-	case receipt.Reason == api.ReasonWorkerLost && slices.ContainsFunc(faults, lostWith):
+	case receipt.Reason == api.ReasonWorkerLost && receipt.LostWorker != "" && slices.ContainsFunc(faults, lostWith):
 	case committed == l.failing[run.ID], !committed && receipt.Reason != api.ReasonExit:
 		return "did not end as its command does"
 	}
