@@ -11,6 +11,10 @@ import (
 // A sandbox is first sampled after firstSample. The wait then doubles, up to rarestSample.
 const firstSample, rarestSample = 20 * time.Millisecond, time.Second
 
+// lightSample is the wait for a light tenant's sandbox that sleeps and has stopped growing. A sample costs about a
+// fortieth of what the worker spends on such a run, and would seldom find a change. See journal/cost-of-a-run.md.
+const lightSample = 2 * time.Second
+
 // A sampler tells admission whether a sandbox computes or sleeps, and how much memory it holds.
 type sampler struct {
 	admission *admission.Ticket
@@ -32,14 +36,21 @@ func (s *sampler) start(probe sandbox.Probe) {
 			return
 		}
 		// One that is runnable may have had no core, so it has longer to show that it grows.
-		grown := bytes <= before+before/8 && (threads == 0 || wait == rarestSample)
+		grown := bytes <= before+before/8 && (threads == 0 || wait >= rarestSample)
 		s.admission.Holds(bytes, grown) // first, since a run that sleeps lets another start
 		before = bytes
 		s.note(threads == 0)
 		s.admission.Computing(threads)
-		wait = min(2*wait, rarestSample)
+		wait = nextSample(wait, grown && threads == 0 && s.admission.Light())
 		s.timer.Reset(wait)
 	})
+}
+
+func nextSample(wait time.Duration, lightSleeper bool) time.Duration {
+	if lightSleeper {
+		return lightSample
+	}
+	return min(2*wait, rarestSample)
 }
 
 func (s *sampler) note(asleep bool) {
