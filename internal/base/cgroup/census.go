@@ -42,13 +42,8 @@ func (c *census) close() (err error) {
 	return err
 }
 
-// runnable returns how many threads in a group's folder are running, or waiting for a CPU or a disk.
-func (c *census) runnable(folder string) int {
-	fd, err := unix.Open(folder, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0 // a group that is gone has none
-	}
-	defer unix.Close(fd)
+// runnable returns how many threads in a group, whose folder is open, are running, or waiting for a CPU or a disk.
+func (c *census) runnable(fd int) int {
 	answer, err := c.ask(unix.CGROUPSTATS_CMD_GET, unix.CGROUPSTATS_CMD_ATTR_FD, binary.NativeEndian.AppendUint32(nil, uint32(fd)),
 		unix.CGROUPSTATS_TYPE_CGROUP_STATS)
 	var counts unix.CGroupStats

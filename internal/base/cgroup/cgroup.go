@@ -29,6 +29,8 @@ type Tree struct {
 	// tops holds the tree's top folder for each controller. Controllers may share one.
 	tops  map[string]string
 	locks []*os.File
+	// openTops has each controller's top folder open. It is one of the locks.
+	openTops map[string]*os.File
 	// census is nil under version 2, and on a kernel without taskstats.
 	census *census
 	// tenantTasks bounds the threads of all of one tenant's sandboxes.

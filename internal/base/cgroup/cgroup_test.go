@@ -51,6 +51,10 @@ func TestVersion2Files(t *testing.T) {
 		"sandbox-1/memory.events": "low 0\noom 2\noom_kill 1\n",
 	})
 	tree := &Tree{version: &version2, tops: map[string]string{cpu: top, cpuacct: top, memory: top, pids: top}}
+	folder, err := os.Open(top)
+	must(t, err)
+	defer folder.Close()
+	tree.openTops = map[string]*os.File{memory: folder}
 	must(t, tree.SetWeight("a", 2.5))
 	tenant, err := tree.Tenant("a")
 	must(t, err)

@@ -18,7 +18,7 @@ const leaf = "branchyard.worker"
 
 // New makes a tree beneath the calling process's own cgroup, and removes the trees that dead workers left there.
 func New() (*Tree, error) {
-	t := &Tree{tops: map[string]string{}, meminfo: "/proc/meminfo"}
+	t := &Tree{tops: map[string]string{}, openTops: map[string]*os.File{}, meminfo: "/proc/meminfo"}
 	if err := t.open(); err != nil {
 		advice := "run the worker as root"
 		if t.version != &version1 {
@@ -41,17 +41,17 @@ func (t *Tree) open() (err error) {
 	} else {
 		t.census, _ = openCensus() // without one, Runnable does as under version 2
 	}
-	made := map[string]string{}
+	made := map[string]*os.File{}
 	for _, controller := range controllers {
 		parent := own[controller]
-		if made[parent] == "" {
+		if made[parent] == nil {
 			lock, err := makeTop(parent)
 			if err != nil {
 				return err
 			}
-			t.locks, made[parent] = append(t.locks, lock), lock.Name()
+			t.locks, made[parent] = append(t.locks, lock), lock
 		}
-		t.tops[controller] = made[parent]
+		t.tops[controller], t.openTops[controller] = made[parent].Name(), made[parent]
 	}
 	if t.version == &version2 {
 		if err := write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids"); err != nil {

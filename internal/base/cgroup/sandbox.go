@@ -2,6 +2,7 @@ package cgroup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -69,7 +70,7 @@ func (s *Sandbox) Used() time.Duration {
 	if version == nil {
 		return 0
 	}
-	units, _ := peekNumber(s.path(cpuacct, version.usage), version.usageKey)
+	units, _ := s.peekNumber(cpuacct, version.usage, version.usageKey)
 	return time.Duration(units) * version.usageUnit
 }
 
@@ -98,7 +99,7 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 	if !s.tenant.tree.Enabled() {
 		return false, nil
 	}
-	kills, err := peekNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
+	kills, err := s.peekNumber(memory, s.tenant.tree.version.memoryEvents, "oom_kill")
 	return kills > 0 || s.Evicted(), err
 }
 
@@ -108,7 +109,7 @@ func (s *Sandbox) HoldsMemory() bool {
 	if !s.tenant.tree.Enabled() {
 		return false
 	}
-	used, err := peekNumber(s.path(memory, s.tenant.tree.version.memoryUsed), "")
+	used, err := s.peekNumber(memory, s.tenant.tree.version.memoryUsed, "")
 	return err != nil || used > s.memoryBytes/16
 }
 
@@ -119,7 +120,7 @@ func (s *Sandbox) HeldBytes() int64 {
 	if version == nil {
 		return 0
 	}
-	used, _ := peekNumber(s.path(memory, version.memoryUsed), "") // a group that is gone holds none
+	used, _ := s.peekNumber(memory, version.memoryUsed, "") // a group that is gone holds none
 	if used < small {
 		return int64(used)
 	}
@@ -132,7 +133,12 @@ func (s *Sandbox) Runnable() (count int) {
 		return 0
 	}
 	if census := s.tenant.tree.census; census != nil {
-		return census.runnable(s.path(pids, ""))
+		folder, err := s.open(pids, "")
+		if err != nil {
+			return 0 // a group that is gone has none
+		}
+		defer syscall.Close(folder)
+		return census.runnable(folder)
 	}
 	threads, _ := os.ReadFile(s.path(pids, s.tenant.tree.version.threads)) // a group that is gone has none
 	for thread := range strings.FieldsSeq(string(threads)) {
@@ -159,18 +165,32 @@ func runnable(thread string) bool {
 }
 
 // peekNumber is readNumber for a small file, in three system calls. A worker has too few descriptors to keep each sandbox's open.
-func peekNumber(path, key string) (uint64, error) {
-	fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+func (s *Sandbox) peekNumber(controller, file, key string) (uint64, error) {
+	fd, err := s.open(controller, file)
 	if err != nil {
-		return 0, &os.PathError{Op: "open", Path: path, Err: err}
+		return 0, &os.PathError{Op: "open", Path: s.path(controller, file), Err: err}
 	}
 	defer syscall.Close(fd)
 	var content [1024]byte
 	size, err := syscall.Read(fd, content[:])
 	if err != nil {
-		return 0, &os.PathError{Op: "read", Path: path, Err: err}
+		return 0, &os.PathError{Op: "read", Path: s.path(controller, file), Err: err}
 	}
 	return findNumber(content[:size], key)
+}
+
+// open opens one of the group's files to read, or its folder if file is empty. It starts at the tree's top, since the
+// kernel checks each name of a path again, and that is most of the cost of a read.
+func (s *Sandbox) open(controller, file string) (fd int, err error) {
+	top, err := s.tenant.tree.openTops[controller].SyscallConn()
+	if err != nil {
+		return -1, err
+	}
+	path := s.tenant.folder + "/" + s.folder + "/" + file
+	closed := top.Control(func(folder uintptr) {
+		fd, err = syscall.Openat(int(folder), path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	})
+	return fd, cmp.Or(closed, err)
 }
 
 // Remove removes the group, which must hold no processes.
