@@ -34,14 +34,30 @@ func (c *cluster) shardsInZones(zones int) (count int) {
 }
 
 func TestDetachedRunsOutliveTheZoneOfTheirGatewayAndWorker(t *testing.T) {
-	c := up(t, "--zones", "3", "--workers", "1")
+	c := up(t, "--zones", "3", "--gateways", "2", "--workers", "1")
 	gateways := c.withRole("gateway")
 	at := c.goClient(gateways[0])
 	_, err := at.Start(t.Context(), &api.RunSpec{Id: "detached", Command: []string{"sh", "-ec", restartingAgent}})
 	c.must(err)
+	keeps := func(gateway nodeStatus) bool { return c.metric(gateway, "branchyard_gateway_runs_kept") == 1 }
+	if !keeps(gateways[1]) {
+		t.Fatal("the run was acknowledged before another zone had its request")
+	}
 	c.awaitOutput("detached", "attempt 1")
+
+	restarts := []struct {
+		gateway nodeStatus
+		flags   []string
+	}{{gateways[1], []string{"--kill"}}, {gateways[0], nil}, {gateways[1], nil}}
+	for _, restart := range restarts {
+		name := restart.gateway.Name
+		c.ok(append([]string{"node", "stop", name}, restart.flags...)...)
+		c.ok("node", "start", name)
+		eventually(t, name+" has the request again", func() bool { return keeps(restart.gateway) })
+	}
+
 	c.ok("node", "add", "worker")
-	c.kill(gateways[0], c.withRole("worker")[0], c.withRole("store")[0], c.withRole("sequencer")[0])
+	c.kill(c.withRole("gateway")[0], c.withRole("worker")[0], c.withRole("store")[0], c.withRole("sequencer")[0])
 	c.startsAgain("detached")
 }
 

@@ -45,7 +45,7 @@ With 240 small shards, the time is set by the four copies that a store makes at 
 
 - A detached run's request was only in the gateway that placed it, so a zone with both killed the run. That gateway now gives
   a copy to one in another zone. Placing detached runs outside the gateway's zone would cost no call, but loads zones
-  unevenly when they have unequal numbers of gateways. The copy follows the answer, so a loss in that moment still kills the run.
+  unevenly when they have unequal numbers of gateways. The copy at first followed the answer and was made only once, which [still killed runs](bugs/second-copy-of-a-request.md).
 - An orphan was killed after 15 s even while workers were turning it away for lack of room. It now waits for as long as a
   gateway offers it and some worker is up, to at most 10 minutes.
 

@@ -49,7 +49,7 @@ type gateway struct {
 	queue   *queue.Service
 
 	lifetime   context.Context
-	standingBy sync.Map // of standByKey to *pb.Execute
+	standingBy sync.Map // of standByKey to *keptRequest
 	reserved   reservedImports
 	ownRuns    sync.RWMutex // each holds it shared
 }
@@ -72,6 +72,7 @@ func Serve(stop context.Context, n *node.Node) error {
 	g.contact = keepContact(ctx, g.link)
 
 	go g.followUse(ctx)
+	go g.replaceLostCopies(stop)
 	g.serveInvalidations(ctx)
 	g.serveQueue(stop)
 	g.takeOver(stop)

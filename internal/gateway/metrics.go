@@ -9,6 +9,7 @@ type metrics struct {
 	calls         *prometheus.CounterVec
 	runs          *prometheus.CounterVec
 	waiting       prometheus.Gauge
+	kept          prometheus.Gauge
 	commitSeconds prometheus.Histogram
 	importedFiles prometheus.Counter
 	relayed       prometheus.Counter
@@ -24,6 +25,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "runs_total", Help: "Requests for runs, by what they were told: an outcome, detached, refused or error.",
 		}, []string{"tenant", "result"}),
 		waiting: with.NewGauge(prometheus.GaugeOpts{Name: "runs_waiting", Help: "Requests for runs that have no answer yet."}),
+		kept: with.NewGauge(prometheus.GaugeOpts{
+			Name: "runs_kept", Help: "Requests whose callers have gone, kept so that their runs can start again.",
+		}),
 		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "commit_seconds", Help: "From an agent's exit to its commit's acknowledgement.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
 		}),

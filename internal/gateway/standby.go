@@ -33,7 +33,9 @@ var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_ov
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
 	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
-		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, request.CloneVT()).standBy()
+		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), needsCopy: true}
+		kept.copyAt.Store(request.AlsoKeptBy)
+		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, kept.request).keep(kept)
 		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
 	})
 }
@@ -50,8 +52,8 @@ func (g *gateway) handOverAll() {
 	peers := slices.DeleteFunc(slices.Clone(g.link.Config().GetNodes()), func(peer *pb.Node) bool {
 		return peer.Role != identity.Gateway || peer.Name == g.node.Name || peer.Lost
 	})
-	for _, request := range g.standingBy.Range {
-		for len(peers) > 0 && g.give(peers[0], request.(*pb.Execute)) != nil {
+	for _, kept := range g.standingBy.Range {
+		for len(peers) > 0 && g.give(peers[0], kept.(*keptRequest).request) != nil {
 			peers = peers[1:]
 		}
 	}
@@ -65,18 +67,30 @@ func (g *gateway) give(to *pb.Node, request *pb.Execute) error {
 }
 
 // standBy keeps a request whose caller no longer waits, until its run can need no restart.
+// If the request needs a second copy, another gateway has it on return, or none would take it.
 func (e *execution) standBy() {
-	g, key := e.gateway, standByKey{e.Request.Spec.Id, e.Request.Digest}
-	if key.digest == 0 {
-		return
-	} else if _, kept := g.standingBy.LoadOrStore(key, dispatch.Kept(&e.Request)); kept {
+	if e.Request.Digest == 0 {
 		return
 	}
+	g, kept := e.gateway, &keptRequest{request: dispatch.Kept(&e.Request)}
+	kept.needsCopy = e.worker != nil && failTogether(g.self(), e.worker.node)
+	if kept.needsCopy {
+		g.giveCopy(kept, g.safeKeepers())
+	}
+	e.keep(kept)
+}
+
+func (e *execution) keep(kept *keptRequest) {
+	g, key := e.gateway, standByKey{e.Request.Spec.Id, e.Request.Digest}
+	if _, known := g.standingBy.LoadOrStore(key, kept); known {
+		return
+	}
+	g.metrics.kept.Inc()
 	go func() {
+		defer g.metrics.kept.Dec()
 		defer g.standingBy.Delete(key)
 		// Waiting at the worker costs one call, where the leader would have to be asked every few seconds.
 		if e.worker != nil {
-			g.keepElsewhere(e.worker.node, dispatch.Kept(&e.Request))
 			if ended, _ := workerapi.Await.Call(g.lifetime, e.worker.client, &pb.Await{Run: key.id}); ended.GetStatus() == pb.Response_ENDED {
 				return
 			}

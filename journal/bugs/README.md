@@ -146,6 +146,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A pause killed a holder that could be aborted](pause-kills-abortable-holder.md) | load | fixed |
 | [A run with 110 reads did not reserve](hundred-reads-hold-nothing.md) | load | open |
 | [The read quota is counted for each attempt](read-quota-per-attempt.md) | load | fixed |
+| [A zone took the only copy of a detached run's request](second-copy-of-a-request.md) | load | fixed |
 | [A detached run is not restarted after the gateways have been](no-restart-after-gateway-restart.md) | load | fixed |
 | [An import dies with its gateway](import-dies-with-gateway.md) | load | open |
 | [Throughput collapses with slow stores](slow-stores-collapse.md) | load | open |

@@ -45,7 +45,9 @@ type Execute struct {
 	// The configuration that the gateway had. The worker's must be no older, or it could miss a secret.
 	ConfigEpoch uint64 `protobuf:"varint,61,opt,name=config_epoch,json=configEpoch,proto3" json:"config_epoch,omitempty"`
 	// The run is a campaign's, and waits behind its tenant's other runs.
-	Background    bool `protobuf:"varint,70,opt,name=background,proto3" json:"background,omitempty"`
+	Background bool `protobuf:"varint,70,opt,name=background,proto3" json:"background,omitempty"`
+	// Between gateways: the incarnation of one that keeps the request too. Zero if none does.
+	AlsoKeptBy    uint64 `protobuf:"fixed64,91,opt,name=also_kept_by,json=alsoKeptBy,proto3" json:"also_kept_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *Execute) GetBackground() bool {
 		return x.Background
 	}
 	return false
+}
+
+func (x *Execute) GetAlsoKeptBy() uint64 {
+	if x != nil {
+		return x.AlsoKeptBy
+	}
+	return 0
 }
 
 type Executed struct {
@@ -1042,7 +1051,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xc3\x02\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xe5\x02\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -1056,7 +1065,9 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\fconfig_epoch\x18= \x01(\x04R\vconfigEpoch\x12\x1e\n" +
 	"\n" +
 	"background\x18F \x01(\bR\n" +
-	"background\"\xaf\x02\n" +
+	"background\x12 \n" +
+	"\falso_kept_by\x18[ \x01(\x06R\n" +
+	"alsoKeptBy\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +

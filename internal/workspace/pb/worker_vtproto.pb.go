@@ -36,6 +36,7 @@ func (m *Execute) CloneVT() *Execute {
 	r.Reviewed = m.Reviewed
 	r.ConfigEpoch = m.ConfigEpoch
 	r.Background = m.Background
+	r.AlsoKeptBy = m.AlsoKeptBy
 	if rhs := m.Spec; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.RunSpec }); ok {
 			r.Spec = vtpb.CloneVT()
@@ -452,6 +453,9 @@ func (this *Execute) EqualVT(that *Execute) bool {
 		return false
 	}
 	if this.LostWorker != that.LostWorker {
+		return false
+	}
+	if this.AlsoKeptBy != that.AlsoKeptBy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1015,6 +1019,14 @@ func (m *Execute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AlsoKeptBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AlsoKeptBy))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd9
 	}
 	if len(m.LostWorker) > 0 {
 		i -= len(m.LostWorker)
@@ -2103,6 +2115,9 @@ func (m *Execute) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AlsoKeptBy != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2743,6 +2758,16 @@ func (m *Execute) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostWorker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 91:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlsoKeptBy", wireType)
+			}
+			m.AlsoKeptBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlsoKeptBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5095,6 +5120,16 @@ func (m *Execute) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostWorker = stringValue
 			iNdEx = postIndex
+		case 91:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlsoKeptBy", wireType)
+			}
+			m.AlsoKeptBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlsoKeptBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
