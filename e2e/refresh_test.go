@@ -63,6 +63,14 @@ func TestRefresh(t *testing.T) {
 		b.loses("told")
 		contains(t, b.refresh(), "-1\n+2\n") // which stands for reading it again
 		b.commit(0)
+
+		b = c.open()
+		b.exec("touch searched; rg -l 'fo[u]nd' || true")
+		c.put("first", "found\n")
+		contains(t, b.refresh(), "+first\n")
+		c.put("second", "found\n")
+		b.loses("search:fo[u]nd")
+		c.ok("branch", "close", b.id)
 	})
 
 	t.Run("hands a displaced edit back", func(t *testing.T) {
@@ -79,6 +87,14 @@ func TestRefresh(t *testing.T) {
 		contains(t, stale[0].OwnDiff, "-0\n+ours\n")
 		b.prints("theirs\n", b.script("cat n; echo both > n")...)
 		if receipt := b.commit(0); receipt.ConflictAborts != 1 || receipt.Conflicts[0].Path != "n" {
+			t.Errorf("got %v", receipt)
+		}
+
+		listed := c.open()
+		listed.exec("branchyard context list d/; branchyard context put d/k ours")
+		c.ok("context", "put", "d/k", "theirs")
+		contains(t, listed.refresh(), "Your change to context:d/k was dropped", "+ours\n")
+		if receipt := listed.commit(0); receipt.ConflictAborts != 1 {
 			t.Errorf("got %v", receipt)
 		}
 
@@ -246,10 +262,11 @@ closed.poll()'`
 		c.put("hidden/read", "needle\n", "hidden/written", "0\n", "shown/a", "needle\n")
 		c.ok("tenant", "set", "narrowed")
 		b := c.open("--tenant", "narrowed")
-		b.exec("rg needle; cat hidden/read; echo ours > hidden/written")
+		b.exec("ls . hidden; branchyard context list ''; rg needle; cat hidden/read; echo ours > hidden/written")
 		c.ok("tenant", "set", "narrowed", "--read-prefix", "shown/")
 		c.put("hidden/read", "needle SECRET\n", "hidden/written", "SECRET\n", "hidden/SECRET", "needle\n",
 			"shown/a", "needle 2\n")
+		c.sh("touch SECRET; branchyard context put private/default/key SECRET")
 		eventually(t, "the prefix binds", func() bool {
 			return c.ok(b.script("cat hidden/other$$ 2>&1 | grep -c denied || true")...) == "1\n"
 		})

@@ -16,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // refresh does as a run does, and reports whether it counted an abort.
@@ -245,4 +246,87 @@ func TestARefreshTellsOfEveryChange(t *testing.T) {
 			}
 		}
 	})
+}
+
+func putContext(key, value string) doing {
+	return func(b *branch.Branch) error { return b.ContextPut(key, []byte(value)) }
+}
+
+func TestWhatARefreshToldOfIsValidatedAgain(t *testing.T) {
+	send := func(text string) doing { return func(b *branch.Branch) error { return b.Send("box", []byte(text)) } }
+	for verb, c := range map[string]struct {
+		path  string
+		rival func(text string) doing
+	}{
+		"Read":  {"n", func(text string) doing { return write("n", text) }},
+		"List":  {"dir/*", func(text string) doing { return write("dir/"+text, "") }},
+		"Get":   {"k", func(text string) doing { return putContext("k", text) }},
+		"Keys":  {"d/", func(text string) doing { return putContext("d/"+text, "") }},
+		"Count": {"c", func(string) doing { return func(b *branch.Branch) error { return b.CounterAdd("c", 1) } }},
+		"box":   {"", send},
+	} {
+		t.Run(verb, func(t *testing.T) {
+			w := workspace(t)
+			b := w.Branch(branch.Options{})
+			if verb == "box" {
+				_, err := b.Messages("box")
+				must(t, err)
+			} else {
+				step{Verb: verb, Path: c.path}.on(b)
+			}
+			must(t, write("own", "")(b))
+			land(t, w, c.rival("first"))
+			if stale, err := b.Refresh(w, nil); len(stale) != 1 || err != nil {
+				t.Fatalf("got %v, %v", stale, err)
+			}
+			land(t, w, c.rival("second"))
+			if conflicts := w.Commit(b); conflicts == nil {
+				t.Error("it committed, and was never told of the second change")
+			}
+		})
+	}
+}
+
+func TestARefreshDropsTheReceiveOfAMessageThatARivalTook(t *testing.T) {
+	receive := func(b *branch.Branch) error {
+		_, _, err := b.Receive("box")
+		return err
+	}
+	w := workspace(t)
+	land(t, w, func(b *branch.Branch) error { return b.Send("box", []byte("hello")) })
+	b := w.Branch(branch.Options{})
+	must(t, receive(b))
+	land(t, w, receive)
+	stale, aborted, err := refresh(w, b, branch.Guard{})
+	if !aborted || err != nil || len(stale) != 1 || !stale[0].Dropped {
+		t.Errorf("got %+v, %v. It aborted: %v", stale, err, aborted)
+	}
+}
+
+func TestARefreshEndsEarlyStops(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
+	_, err := b.Refresh(w, nil)
+	must(t, errors.Join(err, look("Read", "n")(b)))
+	land(t, w, write("n", "6\n"))
+	b.Check()
+	must(t, write("own", "")(b))
+}
+
+func TestAnOverriddenHoldOnAWritePinsTheSnapshot(t *testing.T) {
+	w := workspace(t)
+	late := keys.File("dir/one")
+	footprint := &pb.Footprint{Writes: []keys.Key{late}, Lost: []keys.Key{late}, Late: []keys.Key{late}}
+	held := reservation.NewHoldings(&pb.Start{HoldsWrites: true}, footprint)
+	held.Note([]keys.Key{keys.File("n")})
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, Held: held}})
+	must(t, look("Read", "n")(b))
+	land(t, w, write("n", "6\n"))
+	if !held.Pending() {
+		t.Fatal("it has no late write to ask for")
+	}
+	must(t, write("dir/one", "")(b))
+	if conflicts := w.Commit(b); !slices.Equal(conflicts, []string{"n"}) {
+		t.Errorf("it lost %q", conflicts)
+	}
 }
