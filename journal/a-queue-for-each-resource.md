@@ -102,4 +102,5 @@ On 32 cores, 33 would start unmeasured. So in a burst each claims 256 MiB until 
 
 On real processes, `noisy-tenant` at `--rate 150` had no short window in nine variants, all but `reservations`, with one seed each. The worst for a quiet tenant was 94%. That was before the priority went from 32 to 8.
 `commit-path` landed 2,736 and 2,212 commits a second with 256 and 4,096 agents, and 0.3 beside it 2,348 and 1,883. The leader had changed too.
-With 40 tenants, a tenfold flood, and the leader and a worker killed, the kept code had none of 310 saturated windows short, and 84% at worst, in one trial.
+With 40 tenants, a tenfold flood, and the leader and a worker killed, the kept code had none of 310 saturated windows short, and 84% at worst, in one trial. Nor had it any of 255 with no fault, on another seed.
+The codemod over 100 packages then took 33.8 s at once, 31.0 s four at a time, and 31.7 s two at a time.
