@@ -150,6 +150,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A detached run is not restarted after the gateways have been](no-restart-after-gateway-restart.md) | load | fixed |
 | [An import dies with its gateway](import-dies-with-gateway.md) | load | open |
 | [Throughput collapses with slow stores](slow-stores-collapse.md) | load | open |
+| [Small runs wait behind their tenant's large ones](small-runs-wait-behind-large.md) | workers | open |
 | [An import starves](import-starves.md) | load | fixed |
 | [Sleeping runs fall short of their share](sleeping-runs-short-share.md) | load | open |
 | [A reservation stopped a tenant for ten seconds after a burst](squatter-after-a-burst.md) | load | fixed |

@@ -84,3 +84,13 @@ func TestMemoryThatComesFreeGoesToTheTenantBelowItsPart(t *testing.T) {
 		t.Errorf("they have %d and %d runs", m.started("first"), m.started("second"))
 	}
 }
+
+func TestATenantsFirstRunDoesNotWaitForMemory(t *testing.T) {
+	m := computingModel()
+	m.offerAs(Offer{Tenant: "large", Sandbox: true}, 1, 0)
+	m.fill(map[string]int64{"large": workerBytes * 85 / 100})
+	m.offerAs(Offer{Tenant: "small", Sandbox: true}, 2, 0)
+	if started := m.started("small"); started != 1 {
+		t.Errorf("%d of its runs started", started)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -173,4 +174,75 @@ func TestFifthAttemptsDoNotOverlapForEver(t *testing.T) {
 	first.submit(files("x")).commits()
 	parked.commits()
 	second.ok()
+}
+
+// afterAborts starts a run that loses some times, and then holds one file by age.
+func (c *cluster) afterAborts(id string, aborts int, held string, writes ...string) *agent {
+	c.Helper()
+	a := c.start(id)
+	for range aborts {
+		a.began(a.loseInSteps(files(held), files(writes...)))
+	}
+	a.reserve(files(held), nil).ok()
+	return a
+}
+
+func TestNobodyWaitsForAHolderThatHasBeenOverridden(t *testing.T) {
+	c := newCluster(t, Options{})
+	older := c.start("older")
+	c.byAge("holder", "x").reserve(files("y"), nil).ok()
+	younger := c.start("younger")
+	c.pass(10 * time.Second)
+	parked := younger.submit(nil, put("y")).waits()
+	older.submit(nil, put("x")).commits()
+	parked.commits()
+}
+
+func TestOfTwoFifthAttemptsTheOlderWins(t *testing.T) {
+	for _, olderWrites := range []bool{false, true} {
+		c := newCluster(t, Options{})
+		older := c.afterAborts("older", 4, "x")
+		younger := c.afterAborts("younger", 4, "x")
+		if olderWrites {
+			older.submit(files("x"), put("x")).commits()
+		} else {
+			younger.submit(files("x"), put("x")).waits()
+		}
+	}
+}
+
+func TestFromItsThirdAbortARunWaitsForOlderWritersBeforeItReads(t *testing.T) {
+	for aborts, waits := range map[int]bool{2: false, 3: true} {
+		c := newCluster(t, Options{})
+		c.afterAborts("writer", 1, "x", "coming")
+		read := c.afterAborts("reader", aborts, "y").reserve(files("coming"), nil)
+		if waits {
+			read.waits()
+		} else {
+			read.ok()
+		}
+	}
+}
+
+func TestTheHoldsOfAFifthAttemptThatRepairsDoNotLapse(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder := c.start("holder")
+	for range 4 {
+		holder.began(holder.loseAndRepair("x", files("x"), files("x")))
+	}
+	holder.reserve(files("x"), files("x")).ok()
+	parked := c.start("writer").submit(nil, put("x")).waits()
+	c.pass(3 * time.Second)
+	parked.is(pb.Response_WAITING)
+	holder.submit(files("x"), put("x")).commits()
+}
+
+func TestKnownABriefCommitWaitsForALongRunThatReadAllAtOnce(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder := c.start("holder")
+	c.pass(time.Minute)
+	holder.began(holder.retry("f0", manyFiles("f"), nil))
+	urgent := c.start("urgent").submit(nil, put("f0"))
+	c.pass(time.Second)
+	known.Issue(t, urgent.Response != nil && urgent.Status != pb.Response_WAITING, urgent.Response)
 }
