@@ -71,6 +71,7 @@ The scripted agent could have kept every effect in memory until its end. No edit
 It must also give up refreshing at some point, or a run whose reads change faster than it thinks would repeat itself until its time limit.
 
 The judge of shares took the repeated turns for the cluster's delay, and found 30 short windows on an idle cluster. They now count as the run's own time, on a first attempt only.
+They count up to a second pass, which is the most that the promise allows for a conflict.
 
 ## The line for the token
 

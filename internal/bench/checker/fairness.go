@@ -63,8 +63,8 @@ func (d *describer) describe(r *Record, tenant int, run *fairness.Run) {
 		Tenant: tenant, Arrived: microseconds(r.ArrivalUs), Ended: microseconds(r.EndedUs), Own: microseconds(r.OwnUs), Conflicted: r.ConflictAborts > 0,
 		Size: float64(r.Cost), File: r.File, Held: microseconds(r.ParkedUs), Work: run.Work[:0],
 	}
-	if r.Attempts == 1 { // the turns that an agent repeats after a refresh are its own think time too
-		run.Own = max(run.Own, microseconds(r.PaidUs))
+	if r.Attempts == 1 {
+		run.Own = fairness.OwnTime(run.Own, microseconds(r.PaidUs))
 	}
 	switch {
 	case r.Outcome == api.Committed:

@@ -133,3 +133,12 @@ func TestOnlyAFirstAttemptsRepeatedTurnsCountAsItsOwnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedTurnsAtMostDoubleARunsOwnTime(t *testing.T) {
+	record := &Record{Outcome: api.Committed, Attempts: 1, OwnUs: 1e6, PaidUs: 5e6, KeepsWork: true}
+	var run fairness.Run
+	newDescriber(contenders, &History{}).describe(record, 0, &run)
+	if run.Own != 2*time.Second {
+		t.Errorf("its own time is %v", run.Own)
+	}
+}

@@ -19,13 +19,14 @@ func codingAgents(variant string) settings {
 }
 
 func TestCodingAgentsThatRefreshPayForLittleMoreThanOnePass(t *testing.T) {
-	for _, variant := range []string{"last-test", "first-test", "search"} {
+	// The aim for added wait is 240 s. Tests in the first turn miss it, and must at least get no worse.
+	for variant, longestWait := range map[string]float32{"last-test": 240, "search": 240, "first-test": 260} {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
 			s := codingAgents(variant)
 			s.refresh = true
 			r := playChecked(t, s, generate(t, s))
-			if paid := r.all.paidPasses(); !r.allLanded() || paid <= 1 || paid > 1.1 || r.all.wait(0.99) > 300*0.05 {
+			if paid := r.all.paidPasses(); !r.allLanded() || paid <= 1 || paid > 1.1 || r.all.wait(0.99) > longestWait*0.05 {
 				t.Error("they paid or waited too much, or never clashed")
 			}
 		})

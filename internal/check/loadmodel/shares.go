@@ -33,7 +33,7 @@ func (s *shareTrial) add(a *agent, receipt *api.Receipt) {
 		Conflicted: receipt.GetConflictAborts() > 0, Size: float64(receipt.GetCost()), Work: a.ownLosses,
 	}
 	if receipt.GetAttempts() == 1 { // as in the checker, with the turns that it repeated
-		run.Own = max(a.own, a.paid)
+		run.Own = fairness.OwnTime(a.own, a.paid)
 	}
 	switch {
 	case a.fails:

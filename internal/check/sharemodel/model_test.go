@@ -34,6 +34,26 @@ func TestSharesHoldBesideFloodsAndFaults(t *testing.T) {
 	}
 }
 
+func TestSharesHoldForAWideCommitAndAfterAnOutage(t *testing.T) {
+	for name, c := range map[string]struct {
+		seed   uint64
+		flood  kind
+		faults bool
+	}{
+		"a wide commit": {19, ordinary, false},
+		"a tenant that never floods, after an outage": {24, "", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := generate(c.seed)
+			m.narrow(c.flood, c.faults)
+			if r := play(m, false); r.SaturatedWindows == 0 || r.worst() < fairness.Promised {
+				t.Error(r)
+			}
+		})
+	}
+}
+
 func TestKnownShortShares(t *testing.T) {
 	for name, c := range map[string]struct {
 		seed   uint64
