@@ -24,6 +24,9 @@ type ImportOptions struct {
 	Ignored map[string]bool
 	// Progress, if set, is told how many of the folder's files have been dealt with.
 	Progress func(done, total int)
+	// Retrying, if set, is given the receipt of each try that lost to other commits, before the next begins.
+	// A folder's files then replace what those commits wrote.
+	Retrying func(lost *api.Receipt)
 }
 
 // ImportReport says what ImportDir did.

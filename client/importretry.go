@@ -26,6 +26,9 @@ func (c *Client) ImportPlanned(ctx context.Context, options ImportOptions, plan 
 	result, err := c.Import(ctx, header, files)
 	wanted := &api.ImportReservation{}
 	for losses := 1; err == nil && options.ID == "" && lostARace(header, result) && losses < limits.Attempts; losses++ {
+		if options.Retrying != nil {
+			options.Retrying(result.Receipt)
+		}
 		wanted.ContextPrefixes = header.ContextReads
 		wanted.Paths = append(wanted.Paths, lostPaths(result.Receipt)...)
 		if losses > lossesBeforeAll {

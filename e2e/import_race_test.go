@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -55,4 +57,22 @@ func TestAnImportThatFailsWhileItReservesLetsGo(t *testing.T) {
 	}
 	c.put("hot", "later")
 	c.prints("later", "cat", "hot")
+}
+
+// The rival's reservation holds back the import's commit, so the rival always lands during the import.
+func TestAFolderImportNamesTheCommitThatItReplaces(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("hot", "first\n")
+	dir := t.TempDir()
+	c.must(os.WriteFile(filepath.Join(dir, "hot"), []byte("imported\n"), 0o644))
+	rival := c.open("--reserve", "hot")
+	c.ok("branch", "exec", rival.id, "--", "sh", "-c", "echo rival > hot")
+	imported := make(chan result, 1)
+	go func() { imported <- c.try("import", dir) }()
+	for len(imported) == 0 && !strings.Contains(c.ok("reservations"), "parked") {
+		continue
+	}
+	c.ok("branch", "commit", rival.id)
+	contains(t, (<-imported).stderr, fmt.Sprint("hot changed during the import, in version ", c.receipt(rival.id).Version))
+	c.prints("imported\n", "cat", "hot")
 }

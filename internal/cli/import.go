@@ -18,7 +18,8 @@ func newImport() *cobra.Command {
 		Use:   "import DIR",
 		Short: "Commit a folder's files to the workspace",
 		Long: `Commit a folder's files, permissions and symbolic links as one version, which no reader sees half of.
-Whatever a workspace cannot hold is skipped and listed.
+Whatever a workspace cannot hold is skipped and listed. A file that another commit changes meanwhile is
+named, and then replaced. With --id, the import ends aborted instead.
 
 From a git repository it takes the tracked files at a revision. A later import merges a revision into the
 workspace, from their merge base and under the merge rules. If any file conflicts, nothing is imported.
@@ -39,6 +40,10 @@ From a folder inside a repository it leaves out what git ignores.`,
 			case options.Revision != "" || options.Base != "" || options.MergeLines:
 				return UsageError("--rev, --base and --merge-lines need the top of a git repository")
 			default:
+				options.Retrying = func(lost *api.Receipt) {
+					meter.End()
+					warnOfReplacing(c.ErrOrStderr(), lost)
+				}
 				result, err = importFolder(c, options.ImportOptions, asFolder)
 			}
 			meter.End()
@@ -68,6 +73,17 @@ func importFolder(c Call, options client.ImportOptions, withIgnored bool) (_ *cl
 		}
 	}
 	return c.Cluster.ImportDir(c.Context(), c.Operands[0], options)
+}
+
+// warnOfReplacing names the commits that landed during a folder's import, whose changes its next try will replace.
+func warnOfReplacing(out io.Writer, lost *api.Receipt) {
+	for _, conflict := range lost.Conflicts {
+		fmt.Fprintf(out, "%s changed during the import", Inert(conflict.Path))
+		if conflict.Version != 0 {
+			fmt.Fprintf(out, ", in version %d", conflict.Version)
+		}
+		fmt.Fprintln(out, "; trying again, to replace it")
+	}
 }
 
 func reportImport(c Call, result *client.ImportReport) error {
