@@ -43,14 +43,6 @@ func (r Request) StartByAge() Request {
 	}
 }
 
-// Override notes that a commit has changed what the owner holds. If that was by age, nobody waits for its reads any more.
-func (t *Table) Override(o *Owner) {
-	if o.ByAge {
-		o.overridden = true
-		t.wakeDependents(o)
-	}
-}
-
 // RepairHasLapsed reports whether a holder that keeps its work has had its time. It may be idle, and has little to lose.
 func (t *Table) RepairHasLapsed(o *Owner) bool {
 	return !o.lastBeforeToken() && t.now-o.since >= repairHold
@@ -58,7 +50,7 @@ func (t *Table) RepairHasLapsed(o *Owner) bool {
 
 func (o *Owner) lastBeforeToken() bool { return o.Aborts >= limits.Attempts-2 }
 
-func (o *Owner) mayStillLand() bool { return o.ByAge && !o.overridden }
+func (o *Owner) holdsByAge() bool { return o.ByAge }
 
 func (o *Owner) olderThan(other *Owner) bool {
 	return cmp.Or(cmp.Compare(o.Fork, other.Fork), cmp.Compare(o.Serial, other.Serial)) < 0
@@ -67,8 +59,6 @@ func (o *Owner) olderThan(other *Owner) bool {
 // respects reports whether a writer waits for a reader that holds one of its keys by age.
 func (t *Table) respects(writer *Owner, request Request, reader *Owner, l *lock) bool {
 	switch {
-	case reader.overridden:
-		return false
 	case request.Purpose == Start && l.relay >= longRelay:
 		return false
 	case reader.lastBeforeToken():
@@ -81,9 +71,9 @@ func (t *Table) respects(writer *Owner, request Request, reader *Owner, l *lock)
 
 // comingWrite finds a holder by age that is going to change what another is about to read, if that one is to wait for it.
 func (t *Table) comingWrite(o *Owner, request Request) obstacle {
-	read, counts := request.Expected, (*Owner).mayStillLand
+	read, counts := request.Expected, (*Owner).holdsByAge
 	if o.ByAge && o.Aborts >= carefulAfter {
-		read, counts = request.Shared, func(other *Owner) bool { return other.mayStillLand() && other.olderThan(o) }
+		read, counts = request.Shared, func(other *Owner) bool { return other.holdsByAge() && other.olderThan(o) }
 	}
 	return t.find(read, func(key keys.Key, l *lock) obstacle {
 		if request.ByAge && o.lastBeforeToken() {

@@ -35,7 +35,6 @@ type Owner struct {
 	// Length is how long its first attempt lasted, if that is known.
 	Length time.Duration
 
-	overridden        bool
 	shared, exclusive []keys.Key
 	token             bool
 	// The table's count of tickets, and its clock, when it began to hold reads.
@@ -167,7 +166,7 @@ func (t *Table) Release(o *Owner) {
 		t.update(key, func(l *lock) { l.writers = without(l.writers, o) })
 	}
 	o.shared, o.exclusive, o.token = nil, nil, false
-	o.ByAge, o.overridden = false, false
+	o.ByAge = false
 	t.wakeDependents(o)
 }
 
