@@ -323,3 +323,15 @@ func TestASingleRunGoesAheadOfItsTenantsCampaign(t *testing.T) {
 		t.Fatalf("%v started while its campaign was paused", live)
 	}
 }
+
+func TestRevertingATenantsCommitsLeavesItsQueue(t *testing.T) {
+	c := up(t)
+	file := campaignFile(t, shellLine("bad", "touch bad"), shellLine("slow", "sleep 600", "bad"), shellLine("last", "true", "slow"))
+	c.ok("campaign", "start", "long", file)
+	c.receipt("bad")
+	c.ok("campaign", "pause", "long")
+	c.ok("revert", "--all-of", api.DefaultTenant, "--since", "0")
+	c.prints("", "ls")
+	c.ok("campaign", "cancel", "long")
+	counts(t, c.campaign("wait", "long"), 0, 0, 1, 0, 2)
+}

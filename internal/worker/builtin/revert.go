@@ -71,7 +71,7 @@ func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (version
 			if err != nil {
 				return nil, err
 			}
-			if end.Receipt.Tenant != revert.Tenant {
+			if end.Receipt.Tenant != revert.Tenant || end.Receipt.Bookkeeping {
 				continue
 			}
 			versions = append(versions, end.Receipt.Version)
