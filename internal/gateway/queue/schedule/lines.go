@@ -37,14 +37,14 @@ type LineError struct {
 func (e LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 func (e LineError) Unwrap() error { return e.Err }
 
-// lineFields is a line as it is written.
+// lineFields is a line as it is written. Pointers tell null from an empty string.
 type lineFields struct {
-	ID           *string           `json:"id"`
-	Command      []string          `json:"command"`
-	Env          map[string]string `json:"env"`
-	Message      string            `json:"message"`
-	After        []string          `json:"after"`
-	InlineScript []byte            `json:"inline_script"`
+	ID           *string            `json:"id"`
+	Command      []*string          `json:"command"`
+	Env          map[string]*string `json:"env"`
+	Message      string             `json:"message"`
+	After        []string           `json:"after"`
+	InlineScript []byte             `json:"inline_script"`
 }
 
 var fieldShapes = map[string]string{
@@ -133,12 +133,21 @@ func parseLine(text []byte, check func(*api.RunSpec) error) (Line, error) {
 	if len(fields.Command) == 0 && len(fields.InlineScript) == 0 {
 		return Line{}, errors.New(`it has no "command"`)
 	}
-	spec := &api.RunSpec{Command: fields.Command, InlineScript: fields.InlineScript, Message: fields.Message}
+	spec := &api.RunSpec{InlineScript: fields.InlineScript, Message: fields.Message}
+	for _, argument := range fields.Command {
+		if argument == nil {
+			return Line{}, errors.New(fieldShapes["command"])
+		}
+		spec.Command = append(spec.Command, *argument)
+	}
 	for _, name := range slices.Sorted(maps.Keys(fields.Env)) {
 		if name == "" || strings.Contains(name, "=") {
 			return Line{}, fmt.Errorf("%q is not the name of an environment variable", name)
 		}
-		spec.Env = append(spec.Env, name+"="+fields.Env[name])
+		if fields.Env[name] == nil {
+			return Line{}, errors.New(fieldShapes["env"])
+		}
+		spec.Env = append(spec.Env, name+"="+*fields.Env[name])
 	}
 	line := Line{After: slices.Compact(slices.Sorted(slices.Values(fields.After)))}
 	line.Spec, _ = spec.MarshalVT() // it has no field that can fail

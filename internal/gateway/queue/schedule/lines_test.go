@@ -29,6 +29,8 @@ func TestAWrongLineIsNamed(t *testing.T) {
 		`{"command": "true"}`:                                       `"command" must be a list of strings`,
 		`{"command": [1]}`:                                          `"command" must be a list of strings`,
 		`{"command": ["true"], "env": {"A": 1}}`:                    `"env" must be an object`,
+		`{"command": ["rm", null]}`:                                 `"command" must be a list of strings`,
+		`{"command": ["true"], "env": {"A": null}}`:                 `"env" must be an object`,
 		`{"command": ["true"], "env": {"A=": ""}}`:                  "not the name",
 		`{"command": ["true"], "afer": ["a"]}`:                      `unknown field "afer"`,
 		`{"command": ["true"], "id": ""}`:                           "an id must have",
