@@ -141,19 +141,30 @@ func (t *scheduler) queuedIn(id string) (Place, bool) {
 	if !listed || place.Tenant != t.tenant {
 		return place, listed
 	}
-	_, _, pending := t.pending(place.Campaign, id)
-	return place, pending
+	c, _, pending := t.pending(place.Campaign, id)
+	if !pending {
+		return place, false
+	}
+	return c.place, true
 }
 
+// pending finds a run that has not ended, given a campaign that has its first try. Others may have that too.
 func (t *scheduler) pending(name, id string) (*campaign, schedule.Run, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	c := t.openCampaign(name)
-	if c == nil {
-		return nil, schedule.Run{}, false
+	if c := t.openCampaign(name); c != nil {
+		if run, found := c.Find(id); found {
+			return c, run, true
+		}
 	}
-	run, found := c.Find(id)
-	return c, run, found
+	if schedule.FirstID(id) != id {
+		for _, c := range t.open {
+			if run, found := c.Find(id); found {
+				return c, run, true
+			}
+		}
+	}
+	return nil, schedule.Run{}, false
 }
 
 // room returns how many more runs the tenant may queue, and its quota. The caller holds the mutex.

@@ -27,6 +27,8 @@ type Directory struct {
 	mutex    sync.RWMutex
 	listings map[uint32]*listing
 	byHash   map[uint64]uint32 // to serials, which the collector need not follow
+	// others has the rest of the serials, for an id that a later campaign has repeated. Any of them may retry it.
+	others map[uint64][]uint32
 }
 
 // A listing is what a Directory has of one campaign.
@@ -41,11 +43,11 @@ type listing struct {
 func newDirectory(storage Storage) *Directory {
 	return &Directory{
 		storage: storage, seed: maphash.MakeSeed(), syncing: newLock(), byPlace: map[Place]*listing{},
-		listings: map[uint32]*listing{}, byHash: map[uint64]uint32{},
+		listings: map[uint32]*listing{}, byHash: map[uint64]uint32{}, others: map[uint64][]uint32{},
 	}
 }
 
-// Lookup returns the open campaign that has a run with an id, or of which it names a retry. The run may have ended.
+// Lookup returns an open campaign that has a run with an id, or of which it names a retry. The run may have ended.
 func (d *Directory) Lookup(id string) (Place, bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -167,6 +169,9 @@ func (d *Directory) add(l *listing, stored *pb.Entry) error {
 	defer d.mutex.Unlock()
 	for _, id := range index.Ids {
 		hash := maphash.String(d.seed, id)
+		if earlier, repeated := d.byHash[hash]; repeated {
+			d.others[hash] = append(d.others[hash], earlier)
+		}
 		l.hashes, d.byHash[hash] = append(l.hashes, hash), l.serial
 	}
 	d.listings[l.serial] = l
@@ -179,16 +184,30 @@ func (d *Directory) drop(l *listing) {
 	for hashes := range slices.Chunk(l.hashes, 1024) { // lookups go on in between
 		d.mutex.Lock()
 		for _, hash := range hashes {
-			if d.byHash[hash] == l.serial {
-				delete(d.byHash, hash)
-			}
+			d.forget(hash, l.serial)
 		}
 		d.mutex.Unlock()
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if delete(d.listings, l.serial); len(d.listings) == 0 {
-		d.byHash = map[uint64]uint32{} // a map never shrinks
+		d.byHash, d.others = map[uint64]uint32{}, map[uint64][]uint32{} // a map never shrinks
+	}
+}
+
+// forget takes a listing from those that have a hash. The caller holds the mutex.
+func (d *Directory) forget(hash uint64, serial uint32) {
+	others := slices.DeleteFunc(d.others[hash], func(other uint32) bool { return other == serial })
+	if d.byHash[hash] == serial {
+		delete(d.byHash, hash)
+		if last := len(others) - 1; last >= 0 {
+			d.byHash[hash], others = others[last], others[:last]
+		}
+	}
+	if len(others) == 0 {
+		delete(d.others, hash)
+	} else {
+		d.others[hash] = others
 	}
 }
 

@@ -131,6 +131,9 @@ func (t *scheduler) stopWaiting(f *flight, accepted bool) {
 func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Receipt, *api.Refusal) {
 	c := f.campaign
 	allowed := func() bool {
+		if !t.awaitRecentCheck(ctx) {
+			return false
+		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		return c.MayStart(f.run)

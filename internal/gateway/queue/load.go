@@ -23,7 +23,7 @@ func (t *scheduler) load() ([]*scan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.writer.token, err = t.writer.readToken(t.ctx, head); err != nil {
+	if err := t.writer.takeOver(t.ctx, head); err != nil {
 		return nil, err
 	}
 	headers, err := listHeaders(t.ctx, t.cluster, t.tenant, head, openPrefix+t.tenant+"/")

@@ -87,7 +87,7 @@ type Service struct {
 	*Directory
 	ctx     context.Context
 	cluster Cluster
-	crew    workpool.Crew
+	crew    interface{ Go(func()) }
 	large   lock
 	changed chan struct{}
 
@@ -99,7 +99,7 @@ type Service struct {
 func New(ctx context.Context, cluster Cluster) *Service {
 	return &Service{
 		Directory: newDirectory(cluster), ctx: ctx, cluster: cluster, schedulers: map[string]*scheduler{},
-		large: make(lock, largeJobs), changed: make(chan struct{}, 1),
+		crew: new(workpool.Crew), large: make(lock, largeJobs), changed: make(chan struct{}, 1),
 	}
 }
 
@@ -187,6 +187,11 @@ func (s *Service) Call(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply,
 	case <-t.loaded:
 	case <-ctx.Done():
 		return nil, errMoved
+	}
+	if call.GetAdd() == nil { // the write of a single run is its own check
+		if err := t.checkCurrent(ctx); err != nil {
+			return nil, errors.Join(errMoved, err)
+		}
 	}
 	reply, err := t.answer(ctx, call)
 	if t.ctx.Err() != nil { // what it knew may be out of date

@@ -19,11 +19,12 @@ const specCacheBytes = 64 << 20
 // A scheduler runs one tenant's queue. When it cannot be sure of what is stored, it stops, and another is loaded.
 type scheduler struct {
 	*Service
-	tenant string
-	ctx    context.Context
-	stop   context.CancelFunc
-	writer *writer
-	loaded chan struct{}
+	tenant    string
+	ctx       context.Context
+	stop      context.CancelFunc
+	writer    *writer
+	loaded    chan struct{}
+	lastCheck lastCheck
 	// ownLarge keeps the tenant to one of the gateway's large jobs.
 	ownLarge lock
 	// Each of these asks a loop to do its work soon.
@@ -56,12 +57,11 @@ type campaign struct {
 
 func newScheduler(s *Service, tenant string) *scheduler {
 	t := &scheduler{
-		Service: s,
-		tenant:  tenant,
-		writer:  &writer{storage: s.cluster, tenant: tenant, turn: newLock()},
-		loaded: make(
-			chan struct{},
-		),
+		Service:      s,
+		tenant:       tenant,
+		writer:       newWriter(s.cluster, tenant),
+		loaded:       make(chan struct{}),
+		lastCheck:    lastCheck{lock: newLock()},
 		editing:      map[string]*editLock{},
 		specs:        cache.New[specsKey, *specsRead](specCacheBytes),
 		tickWanted:   make(chan struct{}, 1),
@@ -102,9 +102,7 @@ func (t *scheduler) serve() {
 	for {
 		select {
 		case <-t.verifyWanted:
-			if t.writer.superseded(t.ctx) {
-				return
-			}
+			_ = t.checkCurrent(t.ctx) // it stops the scheduler if it must
 		case <-t.ctx.Done():
 			return
 		}

@@ -159,8 +159,22 @@ var (
 type writer struct {
 	storage Storage
 	tenant  string
-	turn    lock
-	token   string
+	// id begins each token that it writes, and inherited is the one that it found. Neither changes once it is in use.
+	id, inherited string
+
+	turn  lock
+	token string
+}
+
+func newWriter(storage Storage, tenant string) *writer {
+	return &writer{storage: storage, tenant: tenant, id: rand.Text(), turn: newLock()}
+}
+
+// takeOver makes it the successor of whichever writer was the last, as of a version.
+func (w *writer) takeOver(ctx context.Context, version uint64) (err error) {
+	w.inherited, err = w.readToken(ctx, version)
+	w.token = w.inherited
+	return err
 }
 
 func (w *writer) readToken(ctx context.Context, version uint64) (string, error) {
@@ -171,14 +185,16 @@ func (w *writer) readToken(ctx context.Context, version uint64) (string, error) 
 	return string(entries[0].Content), nil
 }
 
-// superseded reports whether another writer is known to have written.
-func (w *writer) superseded(ctx context.Context) bool {
-	if w.turn.acquire(ctx) != nil {
-		return false
-	}
-	defer w.turn.release()
+// check returns errSuperseded if another writer had written before the call. It does not wait for a write.
+func (w *writer) check(ctx context.Context) error {
 	entries, err := getNewest(ctx, w.storage, w.tenant, tokenPrefix+w.tenant)
-	return err == nil && string(entries[0].Content) != w.token
+	if err != nil {
+		return err
+	}
+	if token := string(entries[0].Content); token != w.inherited && !strings.HasPrefix(token, w.id) {
+		return errSuperseded
+	}
+	return nil
 }
 
 // write lands mutations once. After a Refused they have not landed, and after any other error the writer is spent.
@@ -187,7 +203,7 @@ func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutati
 		return err
 	}
 	defer w.turn.release()
-	next, tokenKey := rand.Text(), tokenPrefix+w.tenant
+	next, tokenKey := w.id+rand.Text(), tokenPrefix+w.tenant
 	mutations = append(mutations, putToken(tokenKey, next))
 	prepare := func(fork uint64) (*pb.Commit, error) {
 		token, err := w.readToken(ctx, fork)

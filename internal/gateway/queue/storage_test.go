@@ -58,7 +58,7 @@ func (s *fakeStorage) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit,
 
 func TestAWriteLandsOnceAndOnlyAfterItsWritersOwn(t *testing.T) {
 	storage, errLost := newFakeStorage(), errors.New("lost")
-	first := &writer{storage: storage, tenant: "red", turn: newLock()}
+	first := newWriter(storage, "red")
 	write := func(w *writer, wantErr error, wantHead uint64) {
 		t.Helper()
 		if err := w.write(t.Context(), false, nil); !errors.Is(err, wantErr) || storage.head() != wantHead {
@@ -82,13 +82,16 @@ func TestAWriteLandsOnceAndOnlyAfterItsWritersOwn(t *testing.T) {
 		t.Fatal("a late copy landed")
 	}
 
-	second := &writer{storage: storage, tenant: "red", turn: newLock(), token: first.token}
+	second := newWriter(storage, "red")
+	if err := second.takeOver(t.Context(), storage.head()); err != nil {
+		t.Fatal(err)
+	}
 	storage.deliver = func(land func() error) error { // another writer overtakes it
 		write(second, nil, 3)
 		return land()
 	}
 	write(first, errSuperseded, 3)
-	if !first.superseded(t.Context()) || second.superseded(t.Context()) {
+	if !errors.Is(first.check(t.Context()), errSuperseded) || second.check(t.Context()) != nil {
 		t.Fatal("the writers are wrong about which is current")
 	}
 }
