@@ -156,6 +156,11 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A reservation stopped a tenant for ten seconds after a burst](squatter-after-a-burst.md) | load | fixed |
 | [Last attempts were killed for a jam](last-attempt-killed-for-a-jam.md) | load | fixed |
 | [`chaos` blamed a run that had started again](chaos-misses-a-restart.md) | load | fixed |
+| [`revert --all-of` erased a tenant's queue](revert-erases-the-queue.md) | queue | fixed |
+| [A replaced scheduler went on answering and starting runs](replaced-scheduler-goes-on.md) | queue | fixed |
+| [A retry could not be found by its id](retry-not-found.md) | queue | fixed |
+| [`null` in a campaign's line became an empty string](null-in-a-line.md) | queue | fixed |
+| [Two tenants queue one id](two-tenants-queue-one-id.md) | queue | open |
 | [A queued run waits for minutes](queued-run-waits-for-minutes.md) | load | fixed |
 | [The judge of shares is more lenient than the promise](judge-is-lenient.md) | load | open |
 | [The audit excused too much](audit-excuses-too-much.md) | load | fixed |
