@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -117,6 +118,8 @@ func (p *process) loop() {
 	var events []func()
 	var calls []ledger.Call
 	var pacer batching.Pacer // of calls, so that flights are few and large; Raft's events never wait
+	var nextCalls time.Time
+	trialGap, _ := time.ParseDuration(os.Getenv("TRIAL_CALL_GAP")) // unset is no gap
 	due := time.NewTimer(0)
 	for p.ctx.Err() == nil {
 		select {
@@ -127,7 +130,8 @@ func (p *process) loop() {
 		p.mutex.Lock()
 		events, p.events = p.events, events[:0]
 		if calls = calls[:0]; len(p.calls) > 0 {
-			if rest = pacer.Left(); rest <= 0 {
+			if rest = max(pacer.Left(), time.Until(nextCalls)); rest <= 0 {
+				nextCalls = time.Now().Add(trialGap)
 				calls, p.calls = p.calls, calls
 				pacer.Took(len(calls), batching.SyncGap)
 			}
@@ -155,7 +159,7 @@ func (p *process) loop() {
 		end := time.Now()
 		sleep := clock.plan(end, p.core.QuietTicks())
 		if rest > 0 {
-			sleep = min(sleep, pacer.Left())
+			sleep = min(sleep, max(pacer.Left(), time.Until(nextCalls)))
 		}
 		if p.core.Unfinished() {
 			sleep = 0
