@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 )
@@ -48,7 +49,7 @@ func (s *sampler) start(probe sandbox.Probe) {
 
 func nextSample(wait time.Duration, lightSleeper bool) time.Duration {
 	if lightSleeper {
-		return lightSample
+		return lightSample + sleep.ToBeat(100*time.Millisecond)
 	}
 	return min(2*wait, rarestSample)
 }
