@@ -45,10 +45,17 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 	}
 	c.mutex.Lock()
 	lines := slices.Clone(c.active)
-	c.mutex.Unlock()
-	totals := make([]time.Duration, len(lines))
+	totals, due := make([]time.Duration, len(lines)), make([]bool, len(lines))
 	for i, l := range lines {
-		totals[i] = used(l.tenant)
+		q := &l.queues[sandboxes]
+		quiet := q.ended > 0 && q.usualCPU < lightCPU && q.computing == 0 && l.queues[inline].placed == 0
+		totals[i], due[i] = l.cpu.used, !quiet || c.ticks%10 == 0
+	}
+	c.mutex.Unlock()
+	for i, l := range lines {
+		if due[i] {
+			totals[i] = used(l.tenant)
+		}
 	}
 
 	c.mutex.Lock()
