@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -118,8 +117,6 @@ func (p *process) loop() {
 	var events []func()
 	var calls []ledger.Call
 	var pacer batching.Pacer // of calls, so that flights are few and large; Raft's events never wait
-	var nextCalls time.Time
-	trialGap, _ := time.ParseDuration(os.Getenv("TRIAL_CALL_GAP")) // unset is no gap
 	due := time.NewTimer(0)
 	for p.ctx.Err() == nil {
 		select {
@@ -130,8 +127,7 @@ func (p *process) loop() {
 		p.mutex.Lock()
 		events, p.events = p.events, events[:0]
 		if calls = calls[:0]; len(p.calls) > 0 {
-			if rest = max(pacer.Left(), time.Until(nextCalls)); rest <= 0 {
-				nextCalls = time.Now().Add(trialGap)
+			if rest = pacer.Left(); rest <= 0 {
 				calls, p.calls = p.calls, calls
 				pacer.Took(len(calls), batching.SyncGap)
 			}
@@ -159,7 +155,7 @@ func (p *process) loop() {
 		end := time.Now()
 		sleep := clock.plan(end, p.core.QuietTicks())
 		if rest > 0 {
-			sleep = min(sleep, max(pacer.Left(), time.Until(nextCalls)))
+			sleep = min(sleep, pacer.Left())
 		}
 		if p.core.Unfinished() {
 			sleep = 0

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 )
@@ -49,7 +48,7 @@ func (s *sampler) start(probe sandbox.Probe) {
 
 func nextSample(wait time.Duration, lightSleeper bool) time.Duration {
 	if lightSleeper {
-		return lightSample + sleep.ToBeat(100*time.Millisecond)
+		return lightSample
 	}
 	return min(2*wait, rarestSample)
 }

@@ -45,17 +45,10 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 	}
 	c.mutex.Lock()
 	lines := slices.Clone(c.active)
-	totals, due := make([]time.Duration, len(lines)), make([]bool, len(lines))
-	for i, l := range lines {
-		q := &l.queues[sandboxes]
-		quiet := q.ended > 0 && q.usualCPU < lightCPU && q.computing == 0 && l.queues[inline].placed == 0
-		totals[i], due[i] = l.cpu.used, !quiet || c.ticks%10 == 0
-	}
 	c.mutex.Unlock()
+	totals := make([]time.Duration, len(lines))
 	for i, l := range lines {
-		if due[i] {
-			totals[i] = used(l.tenant)
-		}
+		totals[i] = used(l.tenant)
 	}
 
 	c.mutex.Lock()
