@@ -10,3 +10,44 @@ six times in its first 1.3 s, and then each second. That took a sixth of the wor
   and a tenant with no ended run is not light. The price is that such a sandbox is seen to wake up to 2 s late, where others are seen within 1 s.
   The second sample stays, since only it shows that memory has stopped growing.
 - **A sandbox's cgroup files are opened from the tree's top.** Walking their paths, and joining them, was a third of a sample.
+
+Two clusters of one worker ran `tidewater --scale 0.015`, or a little less, at once on four cores of a busy machine, with one seed. A figure is the worker's CPU over 13 s, for each commit of that time.
+Compare only within a pair. Trials with three or four clusters overloaded the cores and were dropped, as were two whose sides landed at different rates.
+
+| pair | µs, each trial | ratio |
+| --- | --- | --- |
+| rare samples, against neither change | 5,022 / 5,761 | 0.87 |
+| both changes, against neither | 4,564 / 5,228; 4,715 / 5,575; 4,566 / 5,305; 5,158 / 6,008 | 0.85 to 0.87 |
+| both, against 0.3 | 4,518 / 3,864; 5,565 / 4,704; 5,768 / 5,056 | 1.14 to 1.18 |
+| the same with `--agents mount` | 9,372 / 8,325; 8,713 / 7,822 | 1.11 to 1.13 |
+
+So the shorter paths gain at most 2% by themselves, which is within the noise. Sampling fell from 16% of the worker's profile to 9%, and in 0.3 it is 3 to 4%.
+**About half of the rise remains:** the second sample, reading memory at all, the tenants' CPU time at each tick, and the wake-ups for those.
+
+## Tried, and removed
+
+| trial | commit | gain by itself | why it is not kept |
+| --- | --- | --- | --- |
+| rare samples on a common beat of 100 ms | a2df56a | 4% of the worker, in two pairs | 10,000 sleepers would be sampled 500 at a time. What that does to commits was not measured |
+| reading a light tenant's CPU time at every tenth tick, while none of its runs computes | aefe954 | 4% of the worker, in one pair | a sleeper that wakes is charged half a second late. Shares were not tested with that |
+| a fixed gap between the leader's batches of calls | 1669156 | below | it slows short runs, at rates at which the sequencers have CPU to spare |
+
+With the first two, the worker was still at 1.12 times 0.3.
+
+At low rates a sequencer pays for each log entry, and hardly for deciding: the log's write and sync take 22%, and most of the rest is sockets and Go's scheduler. The leader spaces its batches only from
+8,000 items a second. These trials spaced them always, one cluster at a time. The first columns are one trial each of `tidewater --scale 0.1 --agents inline`, at 376 commits a second. The last are two of `commit-path`.
+
+| gap | sequencers, µs a commit | commit p50 and p99, ms | commits/s with 1 agent | with 8 |
+| --- | ---: | --- | --- | --- |
+| none | 2,048 | 3.6, 18.7 | 120, 137 | 633, 688 |
+| 2 ms | 1,644 | 3.8, 17.2 | 145, 151 | 633, 612 |
+| 5 ms | 1,350 | 6.2, 19.0 | 83, 86 | 433, 580 |
+| 10 ms | 1,040 | 9.5, 25.1 | | |
+
+A gap of 2 ms saves a fifth, at no cost that this slow machine could show. It is the one to try again, on a fast disk and with a hot file, whose writers wait for a batch each.
+With 5 and 10 ms, 4% fewer runs had landed when the one-second drain ended. Pairs with no gap differed by as much, and the cause was not found.
+
+## Wrong guesses
+
+- That a mounted run's 15 calls to stores are most of what it adds. The worker's connections take a tenth of its CPU, and serving FUSE requests 28%. No single function stands out, so nothing was changed there.
+- That rare samples had broken fairness. Both builds fail that check when a drain of 1 s cuts runs off, and neither did on the same seed with 15 s.
