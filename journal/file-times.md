@@ -42,6 +42,21 @@ an earlier time, because the mount cannot tell an output from a source. It need 
 After a repair, a file that the agent had only read counts as just written, so that what was built from it is built again. One whose write
 was dropped stays older than the agent's other writes, so that it is built again too.
 
+## Keeping writers apart
+
+At first, a time that was moved forward kept the clock's last five digits. Two writers that followed the same time then got the same one once in 100,000.
+
+| option | why not |
+| --- | --- |
+| the run's serial in the nanoseconds | On paper: a run writes a path many times, and a write that must follow within a millisecond has no room for a serial |
+| the version | On paper: a branch's writes have none yet. For merged edits a store could add a nanosecond, but replicas of two releases would then differ |
+| a table on each worker of the times that it has given out | On paper: that is by construction for writes that share a cache, but not against other workers' commits, and it grows with every write |
+| whole seconds everywhere | On paper: a busy file would never come back to the clock, and each writer with a slow clock would add a second. A write just after a commit would be in the future |
+| **whole seconds for a rewrite of the same size, and for a branch's write that must follow a time over 10 ms ahead** | chosen |
+
+Whole seconds keep all nine digits. The price is that such a file is up to a second further ahead. `TestWritersWithinASecondOfEachOtherGetDifferentTimes`
+gives 10,000 writers clocks that agree in their last five digits. Before, the second one already got the first one's time. Now all differ.
+
 ## Figures
 
 `bench tidewater --agents mount --scale 0.01 --duration 30s`, on four cores of a busy machine, 0.3 and this change in turn.
@@ -56,7 +71,7 @@ The second build had other changes too. None of them was meant to affect the tim
 
 ## What it does not give
 
-- Times come from clocks that count nanoseconds. Two writes to one path on different branches could read the same one. Nothing rules that out but chance.
+- Times come from clocks that count nanoseconds. Two writes to one path on different branches could read the same one. Nothing rules that out but [chance](../docs/sandbox.md#when-two-times-can-be-equal).
 - The whole second is shared by two branches that write at once, by edits that merge at once, and by rewrites of a file that is a minute ahead.
   So it is by a file that was moved for the order's sake. 0.3 had no limit of a minute for whole files, and could put one years ahead.
 - Two agents that keep `make`'s outputs in one folder of `/cache` get each other's, as two checkouts would. [Checks do not](caches-for-checks.md).

@@ -33,9 +33,7 @@ func (b *Branch) settleTime(f *file) {
 	if f != b.times.lastWritten || f.entry == nil || f.mtimeNs != 0 || b.times.IsCheckout() {
 		return
 	}
-	if ns := filetime.Replacing(f.writtenNs, f.entry.base, uint64(f.size())); ns != f.writtenNs {
-		f.writtenNs = b.times.Advance(b.world.Now().UnixNano(), ns)
-	}
+	f.writtenNs = b.times.Replace(b.world.Now().UnixNano(), f.writtenNs, f.entry.base, uint64(f.size()))
 }
 
 // timeOf returns the time to show for a file.

@@ -16,17 +16,26 @@ const (
 	second = int64(time.Second)
 	// maxLead is how far ahead of the clock quick rewrites may put a file.
 	maxLead = int64(time.Minute)
-	// jitterRange is the part of a clock reading that is kept when a time is moved forward.
+	// jitterRange is the part of a clock reading that is kept when a time is moved forward as little as possible.
 	jitterRange = int64(100 * time.Microsecond)
 )
 
 // after returns now if that is later than ns, and otherwise a time just after ns. It keeps the clock's last digits,
-// so that two writers who follow the same time do not get the same one.
+// so that two writers who follow the same time get the same one only once in jitterRange.
 func after(now, ns int64) int64 {
 	if now > ns {
 		return now
 	}
 	return ns + 1 + now%jitterRange
+}
+
+// secondsAfter returns now, plus as many whole seconds as make it later than ns.
+// Two writers get the same time only if their clocks show the same nanosecond of a second.
+func secondsAfter(now, ns int64) int64 {
+	if now > ns {
+		return now
+	}
+	return now + ((ns-now)/second+1)*second
 }
 
 // Replacing returns the time for content of some size that takes the place of old, which need not be a file.
@@ -40,7 +49,8 @@ func Replacing(now int64, old *pb.Entry, size uint64) int64 {
 	}
 	secondEnds := (old.MtimeNs/second+1)*second - 1
 	if old.Size == size && secondEnds < now+maxLead {
-		return after(now, secondEnds)
+		return secondsAfter(now, secondEnds)
 	}
+	// With whole seconds here, a busy file would never come back to the clock, and each slow clock would add one.
 	return after(now, old.MtimeNs)
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	// lateCommits of them.
 	lateRoom    = int64(time.Millisecond)
 	lateCommits = 10_000
+	// smallLead is the furthest that a write follows closely. Whole seconds would put a file in the future
+	// merely because it was written soon after a commit.
+	smallLead = int64(10 * time.Millisecond)
 )
 
 // A View gives the times that one branch shows. A file of a later commit has a later time, and the branch's own writes
@@ -101,17 +106,34 @@ func (v *View) position(version uint64) int64 {
 // Write returns the time of a write that a branch makes now, at a version. It is later than every time so far.
 func (v *View) Write(now int64, version uint64) int64 {
 	if v.firstWrite != 0 {
-		return v.Advance(now, after(now+v.lead, v.latest))
+		return v.advance(now, writeAfter(now+v.lead, v.latest))
 	}
 	// The commits that have not been shown yet need room before it.
 	last, _, _ := v.spans.Max()
 	room := lateRoom + min(lateRoom, max(0, v.position(version)-v.position(last)))
-	v.firstWrite, v.writtenAt = after(now, v.latest+room), version
-	return v.Advance(now, v.firstWrite)
+	v.firstWrite, v.writtenAt = writeAfter(now, v.latest+room), version
+	return v.advance(now, v.firstWrite)
 }
 
-// Advance moves the branch's clock forward to ns, which it returns. Later writes follow it.
-func (v *View) Advance(now, ns int64) int64 {
+// Replace returns the time of the branch's latest write, once it is known to put content of some size in old's place.
+func (v *View) Replace(now, writtenNs int64, old *pb.Entry, size uint64) int64 {
+	ns := Replacing(writtenNs, old, size)
+	if ns == writtenNs {
+		return ns
+	}
+	return v.advance(now, writeAfter(writtenNs, ns-1))
+}
+
+// writeAfter returns a time for a write that is later than ns, and that another branch is unlikely to choose.
+func writeAfter(now, ns int64) int64 {
+	if ns-now < smallLead {
+		return after(now, ns)
+	}
+	return secondsAfter(now, ns)
+}
+
+// advance moves the branch's clock forward to ns, which it returns. Later writes follow it.
+func (v *View) advance(now, ns int64) int64 {
 	v.latest, v.lead = max(v.latest, ns), max(v.lead, ns-now)
 	return ns
 }

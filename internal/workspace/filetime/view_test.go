@@ -106,3 +106,34 @@ func TestQuickRewritesGetLaterTimesAndStayNearTheClock(t *testing.T) {
 		t.Error("a rewrite followed a wrong clock")
 	}
 }
+
+// The clocks differ by multiples of 100 µs, so their last five digits are all the same.
+func TestWritersWithinASecondOfEachOtherGetDifferentTimes(t *testing.T) {
+	old := &pb.Entry{Kind: pb.Entry_FILE, Size: 5, Version: 1, MtimeNs: start + 7*second + 123}
+	inBranch := func(size uint64, looksFirst bool) func(int64) int64 {
+		return func(now int64) int64 {
+			var view View
+			if looksFirst {
+				view.Committed(old.Version, old.MtimeNs)
+			}
+			return view.Replace(now, view.Write(now, 1), old, size)
+		}
+	}
+	for name, write := range map[string]func(now int64) int64{
+		"stored at the same size":    func(now int64) int64 { return Replacing(now, old, 5) },
+		"same size":                  inBranch(5, false),
+		"same size, after a look":    inBranch(5, true),
+		"another size":               inBranch(6, false),
+		"another size, after a look": inBranch(6, true),
+	} {
+		taken := map[int64]bool{}
+		for now := start + second/3; now < start+second/3+second; now += 100_000 {
+			ns := write(now)
+			if taken[ns] || ns <= old.MtimeNs || ns > old.MtimeNs+3*second {
+				t.Errorf("%s: at %d, %d was replaced with %d (taken: %v)", name, now, old.MtimeNs, ns, taken[ns])
+				break
+			}
+			taken[ns] = true
+		}
+	}
+}
