@@ -18,6 +18,9 @@ func TestNoCacheChangesAChecksVerdict(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("Makefile", cachingMakefile, "a.src", "needed\n", "b.src", "b\n", "header", "h\n")
 	c.ok("tenant", "set", "default", "--required-check", "ls /cache; test ! -e /cache/poison && sh -c \"$(cat extra)\" && make")
+	// These come first, since a layer is dropped anyway while another is being passed on.
+	ended(t, c.run("echo 'touch /cache/poison; false' >extra"), api.Aborted, api.ReasonCheckFailed)
+	c.sh("echo 'touch /cache/poison' >extra", "--dry-run")
 	slow := c.open()
 	slow.exec("echo broken >b.src")
 	c.sh("touch /cache/poison extra")
