@@ -85,6 +85,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [file-times](file-times.md) | How does other content get another time, with nobody waiting for a clock? |
 | [caches-for-checks](caches-for-checks.md) | How does a check build warm without trusting a cache, and how is a cache trimmed under live runs? |
+| [go-cache-program](go-cache-program.md) | How do agents share Go's cache, but not packages that were built from other headers? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |
 | [a-check-starts-as-ci](a-check-starts-as-ci.md) | What does git show a check, and what does a revision mean? |
 | [changes-for-a-git-host](changes-for-a-git-host.md) | How do authors, binary files and kept changes reach a review? |

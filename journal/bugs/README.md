@@ -23,7 +23,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`make` commits a stale output](make-commits-stale-output.md) | branch | fixed |
 | [A hot file took one commit a second](../file-times.md) | branch | fixed |
 | [A check passed on a cached result](../caches-for-checks.md) | branch | fixed |
-| [A check passed on a broken cgo header](check-misses-a-cgo-header.md) | branch | fixed for checks |
+| [A check passed on a broken cgo header](check-misses-a-cgo-header.md) | branch | fixed |
 | [A trim kept half a Go module for good](trim-keeps-half-a-module.md) | workers | fixed |
 | [Two checks shared a second](checks-share-a-second.md) | branch | fixed |
 | [`rotate token` locked the operator out of an older cluster](rotation-locks-out-the-operator.md) | operator | fixed |

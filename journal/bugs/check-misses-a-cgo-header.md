@@ -10,6 +10,6 @@
   A check with no C or assembly in the workspace pays nothing. Next to try: keep such a package while the files that its compiler read are unchanged.
 - **Other options,** judged on paper. A new `CGO_CPPFLAGS` for each check would compile `net` and SQLite every time, change the binaries, and miss assembly.
   Starting cold when a changed file goes unread would miss a header that another package does read.
-- **What is left.** A downloaded module that is pointed at the workspace's headers, and takes only macros from them. Agents still
-  [share such packages](../../faults/branch/agents-share-a-cgo-package.sh): nothing may be removed from their cache, and a flag for each run would compile `net` in each.
+- **What is left.** A downloaded module that is pointed at the workspace's headers, and takes only macros from them.
+  Agents were [kept apart later](../go-cache-program.md).
 - **Test.** [faults/branch/check-misses-a-cgo-header.sh](../../faults/branch/check-misses-a-cgo-header.sh), which fails at 6771f1d.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"crypto/rand"
 	"path"
 	"strings"
 
@@ -39,9 +40,10 @@ var proxyEnvironment = []string{
 
 // environment returns the program's variables, each name once with its last value.
 func environment(command *Command) []string {
-	lists := [][]string{defaultEnvironment, nil, command.Env}
+	goCache := "GOCACHEPROG=" + confine.GoCacheProgram + " " + rand.Text()
+	lists := [][]string{defaultEnvironment, {goCache}, nil, command.Env}
 	if command.Proxy != nil {
-		lists[1] = proxyEnvironment
+		lists[2] = proxyEnvironment
 	}
 	var pairs []string
 	positions := map[string]int{}

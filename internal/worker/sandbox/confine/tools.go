@@ -20,12 +20,18 @@ var StandIns = []string{"git", "rg", "grep", "find"}
 // UnshadowScript is a shell script that removes any functions which hide the stand-ins.
 const UnshadowScript = "/.branchyard/unshadow.sh"
 
+// GoCacheProgram is the name under which the binary serves Go's build cache.
+const GoCacheProgram = "/.branchyard/go-cache"
+
 // addTools adds what comes with the binary: the programs that it stands in for, and the Python package.
 func addTools() error {
 	for _, program := range StandIns {
 		if err := os.Symlink("branchyard", BinaryDir+"/"+program); err != nil {
 			return err
 		}
+	}
+	if err := os.Symlink(BinaryDir+"/branchyard", GoCacheProgram); err != nil {
+		return err
 	}
 	if err := os.WriteFile(UnshadowScript, []byte("unset -f "+strings.Join(StandIns, " ")+" 2>/dev/null || true\n"), 0o644); err != nil {
 		return err
