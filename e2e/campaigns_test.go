@@ -231,6 +231,22 @@ c = Cluster.from_environment()
 assert all(Run(c, start.result().id).wait().committed for start in starts) and c.counter("n") == 120`)
 }
 
+func TestPythonCanAskToBeRefusedInsteadOfQueued(t *testing.T) {
+	c := up(t, "--workers", "1", "--slots", "1")
+	t.Cleanup(func() { c.try("kill", "--tenant", api.DefaultTenant) })
+	c.python(`
+import concurrent.futures
+from branchyard.cluster import *
+c = Cluster.from_environment(patience=0, queue_if_busy=False)
+blocker = c.start("sleep 600")
+with concurrent.futures.ThreadPoolExecutor(120) as pool:
+    starts = [pool.submit(c.start, "true") for _ in range(120)]
+    try:
+        assert any(isinstance(start.exception(), Refused) for start in concurrent.futures.as_completed(starts))
+    finally:
+        Run(Cluster.from_environment(), blocker.id).kill()`)
+}
+
 // A gateway that is slow to refuse has accepted nothing, however often the client asked meanwhile.
 func TestPythonRaisesRefusedWhenEveryTryWasRefused(t *testing.T) {
 	newCluster(t).python(pythonRaises + `

@@ -102,19 +102,22 @@ class Cluster:
     """A client. It is safe to share between threads.
 
     It moves to the next gateway when one fails, waits as refusals ask, and gives up after `patience` seconds.
+    A run that the workers have no room for moves to the queue, or without `queue_if_busy` is refused.
     """
 
-    def __init__(self, addresses: Sequence[str], token: str, patience: float = 30) -> None:
-        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, token, patience)
+    def __init__(self, addresses: Sequence[str], token: str, patience: float = 30, *,
+                 queue_if_busy: bool = True) -> None:
+        addresses = [addresses] if isinstance(addresses, str) else addresses
+        self._transport = Transport(addresses, token, patience, queue_if_busy)
 
     @staticmethod
-    def from_environment(patience: float = 30) -> Cluster:
+    def from_environment(patience: float = 30, *, queue_if_busy: bool = True) -> Cluster:
         """Find the cluster as the command line does: by BRANCHYARD_ADDR and BRANCHYARD_TOKEN, or BRANCHYARD_DIR."""
         token = os.environ.get("BRANCHYARD_TOKEN", "").strip()
         if addresses := os.environ.get("BRANCHYARD_ADDR", "").replace(",", " ").split():
             if not token:
                 raise ValueError("BRANCHYARD_ADDR is set, so BRANCHYARD_TOKEN is needed too")
-            return Cluster(addresses, token, patience)
+            return Cluster(addresses, token, patience, queue_if_busy=queue_if_busy)
         state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
         folder = Path(os.environ.get("BRANCHYARD_DIR") or state / "branchyard")
         if not (folder / "cluster.json").exists():
@@ -122,7 +125,7 @@ class Cluster:
                                     "or set BRANCHYARD_ADDR and BRANCHYARD_TOKEN")
         members = json.loads((folder / "cluster.json").read_bytes())["members"]
         return Cluster([member["http_address"] for member in members if member["role"] == "gateway"],
-                       token or (folder / "admin.token").read_text().strip(), patience)
+                       token or (folder / "admin.token").read_text().strip(), patience, queue_if_busy=queue_if_busy)
 
     def start(self, command: Command, *, id: str = "", tenant: str = "", message: str = "",
               env: Mapping[str, str] | None = None, stdin: bytes | None = None, timeout: float = 0,

@@ -32,13 +32,13 @@ PROBE_SECONDS = 0.2
 class Exchange:
     """One request and its reply, on a thread of its own, so that its caller can leave at any time."""
 
-    def __init__(self, connect: Callable[[], socket.socket], token: str, method: str, body: str,
+    def __init__(self, connect: Callable[[], socket.socket], headers: dict[str, str], method: str, body: str,
                  timeout: float | None) -> None:
         self.started, self.sent, self._timeout = time.monotonic(), False, timeout
         self.reply: Future[Any] = Future()
         self._lock, self._left = threading.Lock(), False
         self._connection: socket.socket | None = None
-        threading.Thread(target=self._run, args=(connect, token, method, body), daemon=True).start()
+        threading.Thread(target=self._run, args=(connect, headers, method, body), daemon=True).start()
 
     def ends_within(self, seconds: float) -> bool:
         return bool(wait([self.reply], seconds).done)
@@ -58,7 +58,7 @@ class Exchange:
             if self._connection:
                 socket.socket.shutdown(self._connection, socket.SHUT_RDWR)  # beneath TLS, which the thread is using
 
-    def _run(self, connect: Callable[[], socket.socket], token: str, method: str, body: str) -> None:
+    def _run(self, connect: Callable[[], socket.socket], headers: dict[str, str], method: str, body: str) -> None:
         try:
             with contextlib.closing(http.client.HTTPConnection("branchyard")) as session:
                 session.sock = connect()
@@ -67,9 +67,7 @@ class Exchange:
                         raise ConnectionAbortedError
                     self._connection, self.sent = session.sock, True
                 session.sock.settimeout(self._timeout)
-                session.request("POST", "/branchyard.v1.Branchyard/" + method, body,
-                                {"Authorization": "Bearer " + token, "Content-Type": "application/json",
-                                 "Branchyard-If-Busy": "queue"})
+                session.request("POST", "/branchyard.v1.Branchyard/" + method, body, headers)
                 self.reply.set_result(_read(session.getresponse()))
         except Exception as error:
             self.reply.set_exception(error)
@@ -78,7 +76,7 @@ class Exchange:
 class Transport:
     """Sends each call to one gateway after another. Every call must be safe to repeat."""
 
-    def __init__(self, addresses: Sequence[str], token: str, patience: float) -> None:
+    def __init__(self, addresses: Sequence[str], token: str, patience: float, queue_if_busy: bool) -> None:
         parts = token.split(".")
         if len(parts) != 3 or parts[0] != "by1":
             raise ValueError('this is not a Branchyard token: those start with "by1."')
@@ -86,6 +84,9 @@ class Transport:
             raise ValueError("no gateway address was given")
         self._gateways = [_parse(address) for address in addresses]
         self._token, self._fingerprint, self._patience = token, parts[1], patience
+        self._headers = {"Authorization": "Bearer " + token, "Content-Type": "application/json"}
+        if queue_if_busy:
+            self._headers["Branchyard-If-Busy"] = "queue"
         generation, dash, _ = parts[2].partition("-")
         self._oldest_generation = int(generation) if dash and generation.isdecimal() else 0
         self._current = random.randrange(len(addresses))
@@ -144,7 +145,7 @@ class Transport:
     def _begin(self, gateway: int, method: str, request: dict[str, Any],
                timeout: float | None = SILENCE_SECONDS) -> Exchange:
         address = self._gateways[gateway]
-        return Exchange(lambda: self._connect(*address), self._token, method, json.dumps(request), timeout)
+        return Exchange(lambda: self._connect(*address), self._headers, method, json.dumps(request), timeout)
 
     def _await(self, gateway: int, exchange: Exchange, silence: float, slow_tries: list[Exchange]) -> Any:
         """Return the reply to any try, unless another gateway, probed later, answers well before this one.
