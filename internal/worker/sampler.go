@@ -11,8 +11,8 @@ import (
 // A sandbox is first sampled after firstSample. The wait then doubles, up to rarestSample.
 const firstSample, rarestSample = 20 * time.Millisecond, time.Second
 
-// lightSample is the wait for a light tenant's sandbox that sleeps and has stopped growing. A sample costs about a
-// fortieth of what the worker spends on such a run, and would seldom find a change. See journal/cost-of-a-run.md.
+// lightSample is the wait for a light tenant's sandbox that sleeps and has stopped growing. It does not apply while
+// runs wait to start, since admission paces those by the sleepers that wake. See journal/cost-of-a-run.md.
 const lightSample = 2 * time.Second
 
 // A sampler tells admission whether a sandbox computes or sleeps, and how much memory it holds.
@@ -41,7 +41,7 @@ func (s *sampler) start(probe sandbox.Probe) {
 		before = bytes
 		s.note(threads == 0)
 		s.admission.Computing(threads)
-		wait = nextSample(wait, grown && threads == 0 && s.admission.Light())
+		wait = nextSample(wait, grown && threads == 0 && s.admission.Light() && !s.admission.Contended())
 		s.timer.Reset(wait)
 	})
 }

@@ -24,8 +24,8 @@ func (p *scriptedProbe) Runnable() int {
 
 func (p *scriptedProbe) HeldBytes() int64 { return p.bytes(time.Since(p.started)) }
 
-// ticketAfter starts a run of a tenant whose last run used some CPU.
-func ticketAfter(cpu time.Duration) (ticket *admission.Ticket) {
+// ticketAfter starts a run of a tenant whose last run used some CPU, and offers more runs.
+func ticketAfter(cpu time.Duration, more int) (ticket *admission.Ticket) {
 	controller := admission.New(admission.Options{Cores: 2, Sandboxes: 8})
 	offer := admission.Offer{Tenant: "agents", Sandbox: true, Start: func(started *admission.Ticket) { ticket = started }}
 	controller.Offer(new(offer))
@@ -33,6 +33,9 @@ func ticketAfter(cpu time.Duration) (ticket *admission.Ticket) {
 	ticket.Computed(cpu)
 	ticket.Done()
 	controller.Offer(new(offer))
+	for range more {
+		controller.Offer(&admission.Offer{Tenant: "agents", Sandbox: true, Start: func(*admission.Ticket) {}})
+	}
 	return ticket
 }
 
@@ -46,17 +49,19 @@ func TestOnlyALightTenantsSettledSleeperIsSampledRarely(t *testing.T) {
 	often := []int64{20, 60, 140, 300, 620, 1260, 2260, 3260, 4260}
 	for name, c := range map[string]struct {
 		usualCPU time.Duration
+		more     int
 		probe    *scriptedProbe
 		want     []int64
 	}{
-		"light and asleep":    {light, &scriptedProbe{threads: asleep, bytes: steady}, []int64{20, 60, 2060, 4060}},
-		"light and waking":    {light, &scriptedProbe{threads: waking, bytes: steady}, []int64{20, 60, 2060, 3060, 4060}},
-		"light and computing": {light, &scriptedProbe{threads: computing, bytes: steady}, often},
-		"light and growing":   {light, &scriptedProbe{threads: asleep, bytes: growing}, often},
-		"heavy and asleep":    {heavy, &scriptedProbe{threads: asleep, bytes: steady}, often},
+		"light and asleep":    {light, 0, &scriptedProbe{threads: asleep, bytes: steady}, []int64{20, 60, 2060, 4060}},
+		"light and waking":    {light, 0, &scriptedProbe{threads: waking, bytes: steady}, []int64{20, 60, 2060, 3060, 4060}},
+		"light and computing": {light, 0, &scriptedProbe{threads: computing, bytes: steady}, often},
+		"light and growing":   {light, 0, &scriptedProbe{threads: asleep, bytes: growing}, often},
+		"while runs wait":     {light, 20, &scriptedProbe{threads: asleep, bytes: steady}, often},
+		"heavy and asleep":    {heavy, 0, &scriptedProbe{threads: asleep, bytes: steady}, often},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			samples := &sampler{admission: ticketAfter(c.usualCPU)}
+			samples := &sampler{admission: ticketAfter(c.usualCPU, c.more)}
 			c.probe.started = time.Now()
 			samples.start(c.probe)
 			time.Sleep(5 * time.Second)

@@ -11,3 +11,10 @@ func (t *Ticket) Light() bool {
 	defer t.controller.mutex.Unlock()
 	return t.queue.ended > 0 && t.queue.usualCPU < lightCPU
 }
+
+// Contended reports whether any run waits to start on this worker.
+func (t *Ticket) Contended() bool {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	return t.controller.queued > 0
+}
