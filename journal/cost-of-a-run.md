@@ -6,7 +6,7 @@ six times in its first 1.3 s, and then each second. That took a sixth of the wor
 
 ## Kept
 
-- **A light tenant's sandbox is sampled every 2 s once it sleeps and has stopped growing.** A tenant is light while its usual run computes for under 50 ms. One run of a second ends that,
+- **A light tenant's sandbox is sampled every 2 s once it sleeps and has stopped growing,** unless runs wait to start. A tenant is light while its usual run computes for under 50 ms. One run of a second ends that,
   and a tenant with no ended run is not light. The price is that such a sandbox is seen to wake up to 2 s late, where others are seen within 1 s.
   The second sample stays, since only it shows that memory has stopped growing.
 - **A sandbox's cgroup files are opened from the tree's top.** Walking their paths, and joining them, was a third of a sample.
@@ -23,6 +23,10 @@ Compare only within a pair. Trials with three or four clusters overloaded the co
 
 So the shorter paths gain at most 2% by themselves, which is within the noise. Sampling fell from 16% of the worker's profile to 9%, and in 0.3 it is 3 to 4%.
 **About half of the rise remains:** the second sample, reading memory at all, the tenants' CPU time at each tick, and the wake-ups for those.
+
+Those pairs had rare samples under a backlog too. But admission paces a backlog by the sleepers that wake. At twice what two cores could land (`--scale 0.06`), that build landed 0.84, 0.93, 1.06 and 0.88 times
+as many a second as one with frequent samples. Two builds that should behave alike there differed by 7 and 15%, so this proves little. Samples now stay frequent while any run waits, which gives up the saving
+under overload. Without a backlog the final build takes 0.88 and 0.90 of the worker's CPU with frequent samples (4,954 / 5,633; 5,189 / 5,756). Every build failed the check of fairness in every overloaded trial, on a machine with a load of 200 or more.
 
 ## Tried, and removed
 
