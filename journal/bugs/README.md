@@ -258,6 +258,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [An unreadable file is searched](unreadable-file-is-searched.md) | search | fixed |
 | [`rg`, `grep` and `git` in a run mistook their streams](shims-mistake-their-streams.md) | search | fixed |
 | [The tests failed beside a newer git or ripgrep](tests-need-old-tools.md) | search | fixed |
+| [A fifth attempt's repair held all that it had searched](repair-holds-a-search-scope.md) | search | fixed |
 | [`retain` filled the disks that it should free](retain-fills-the-disk.md) | store | fixed |
 | [A failed import's bodies were never freed](failed-import-fills-the-disk.md) | store | fixed |
 | [Adding stores freed nothing](adding-stores-frees-nothing.md) | store | fixed |

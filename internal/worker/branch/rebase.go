@@ -99,8 +99,12 @@ func (b *Branch) recheck() (head uint64, stale []*pb.Stale, err error) {
 		return g.Judge.Check(b.ctx, b.version, served)
 	}
 	if g.Reserving {
-		wanted.Reads = slices.DeleteFunc(slices.Clone(served), g.holds)
+		b.eachServed(func(key keys.Key, _ string, _ bool) { wanted.Reads = append(wanted.Reads, key) })
 	}
+	if g.Token { // holding a search's scope stops every commit in it
+		wanted.Reads = append(wanted.Reads, b.scopeKeys()...)
+	}
+	wanted.Reads = slices.DeleteFunc(wanted.Reads, g.holds)
 	g.noteHeld(wanted)
 	return g.Judge.Reserve(b.ctx, wanted, b.version, served)
 }
