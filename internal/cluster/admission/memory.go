@@ -124,6 +124,19 @@ func (c *Controller) hasMemory(q *queue) bool {
 		needed <= memoryLimit*c.memory.total && l.memory.claimed < c.memoryPart(l)
 }
 
+// fitsBesideSleepers reports whether all of a tenant's runs sleep and have stopped growing, and memory is free for one
+// more. That one is taken to be as large as those that have ended. It is taken to be as large as the sleepers only up to
+// the part between capacity and limit. last reports whether that part is all that is left.
+func (c *Controller) fitsBesideSleepers(q *queue) (fits, last bool) {
+	m, total := &q.line.memory, c.memory.total
+	if q.computing > 0 || m.grown.count < float64(q.placed) {
+		return false, false
+	}
+	next := max(min(c.expectedBytes(q.line), (memoryLimit-memoryCapacity)*total), m.usual)
+	taken := c.memory.claimed - m.claimed + max(m.all.bytes, float64(q.placed)*m.usual)
+	return taken+next <= memoryLimit*total, taken > memoryCapacity*total
+}
+
 func (c *Controller) memoryPart(l *line) float64 {
 	return memoryCapacity * c.memory.total * l.weight / c.weight
 }

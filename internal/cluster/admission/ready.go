@@ -14,8 +14,6 @@ const (
 	// A tenant's queue for CPU has one thread more than the cores, and one more for each run that it ends in queueTicks, or in the
 	// time of callsPerRun calls to an idle cluster.
 	queueTicks, callsPerRun = 5, 4
-	// It has one more for each ageTicks that its youngest run has lasted, so that long runs do not keep a short one out.
-	ageTicks = 40
 	// Its runs that wait for the cluster may come to this many windows.
 	callingWindows = 2
 )
@@ -34,10 +32,11 @@ type ready struct {
 func (c *Controller) excess(q *queue) int {
 	ticks := queueTicks + callsPerRun*c.window.unloaded/float64(TickInterval)
 	most := c.cores + 1 + int(q.ends.at(c.ticks)*ticks)
-	if youngest := q.running.Back(); youngest != nil {
-		most += (c.ticks - youngest.Value.(*Ticket).placedAt) / ageTicks
-	}
-	return max(q.computing+1-most, 0) + max(q.calling+1-int(callingWindows*c.window.size), 0)
+	return max(q.computing+1-most, 0) + c.excessCalls(q)
+}
+
+func (c *Controller) excessCalls(q *queue) int {
+	return max(q.calling+1-int(callingWindows*c.window.size), 0)
 }
 
 func (r *ready) sleeps() bool { return r.sleep > 2*queueTicks }
