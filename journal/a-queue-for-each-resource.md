@@ -76,7 +76,7 @@ A codemod edits and builds each package of a real Go module, on one worker of fo
 | runnable threads: kept | 100 | 26.6 s, 26.5 s | 26.7 s, 29.5 s | 3 to 6 |
 
 Counting runs was not enough: each build fills the cores alone, and those beside it compile the same dependencies. Before either, a sandbox that was once seen asleep, perhaps in a call to the mount, was seldom looked at again.
-With a queue of only one thread more than the cores, five long builds would keep out their tenant's `ls`. So the queue grows by one for each 2 s of its youngest run's age.
+With a queue of only one thread more than the cores, five long builds would keep out their tenant's `ls`. So the queue grew by one for each 2 s of its youngest run's age, which [extra turns](#extra-turns) now include.
 
 ## Memory
 
@@ -85,6 +85,35 @@ On 32 cores, 33 would start unmeasured. So in a burst each claims 256 MiB until 
 
 - Letting a tenant below its part always start would share memory sooner, by evicting half of another's runs. Waiting loses no paid work, so it waits.
 - Runs that start small together and grow much later are still evicted the first time. Starting an evicted attempt again would cure that, and needs the leader.
+
+## Extra turns
+
+Two trials were worse than 0.3. Each start reset the youngest run's age, so a short run waited with the square of the number of long ones before it. And a sender was taken to be as large as the receivers that waited for it, so none went on.
+Both guess that a run is like its tenant's others, and that those will end. Now the newest arrival gets an extra turn when the youngest run has lasted a second, and a second more for each extra run still going.
+For memory, the others must all be asleep and have stopped growing. A backlog's extra turns stop once 70% is held, which keeps the rest for new arrivals. The size of ended runs still counts in full, so an eviction teaches it.
+
+| one worker of four cores, on a loaded machine, one trial each | 0.3 | before | now |
+| --- | ---: | ---: | ---: |
+| `echo` behind ten spinning runs | 0.1 s | 40 s | 1.7 s |
+| behind three of four threads each | 0.1 s | 23 s | 2.0 s |
+| the sender to 14 receivers of 150 MB under a cap of 3 GB, 8 s after them | 0.4 s | never | 0.3 s |
+| the same, sent straight after them | | | 2.9 s |
+
+The first version gave every waiting run such turns, newest and oldest alternately. Runs that only hash lost nothing by it. Builds did, probably because more of them compile the same dependencies.
+So one of a batch overtakes, and if it lasts, the rest keep their order and the old pace.
+
+| 45 packages of Go's library sent at once, with a cold cache, side by side | before | with extra turns |
+| --- | ---: | ---: |
+| for every waiting run | 52, 35, 35 s | 61, 57, 50 s |
+| for new arrivals: kept | 42, 37 s | 49, 36 s |
+
+Four at a time took 23 to 33 s in other trials, so with a cold cache neither is within a tenth of a throttle. The cause was not traced, and the warm codemod was not repeated.
+
+- **A small run can still wait for good** when sleepers hold over 70% and one more like them would pass 85%: six of 350 MB under 3 GB, in a trial of the first version. Starting it regardless would evict one run for each agent that arrives at a full worker.
+  Telling the two apart needs to know that the sleepers wait on mailboxes, or an evicted attempt that starts again. Neither was built.
+- **The cost:** a run that takes over a fifth of the memory can start beside sleepers like it and cause an eviction, until such runs have ended there.
+- A short run in the middle of a batch of long ones still waits its turn.
+- In the model, `-seeds 30 -from 940001` had 11 short mixes and 20.0% of windows short, against 12 and 18.6% before. Tenants that never flood fared the same.
 
 ## Results
 

@@ -4,17 +4,18 @@ package admission
 //
 // A run waits for cores or memory on the guess that its tenant's runs will end soon, and that it is like them. Once the
 // youngest of those has lasted a while, that is in doubt: they may compute for an hour, or wait for the very run that
-// they keep out. So one more starts. It is the newest, which is the least likely to belong to the same batch, and then
-// the oldest in turn. One that ends soon leaves no trace, and each that lasts makes the next wait longer.
+// they keep out. So one more starts. The newest goes soon, since it may not belong to the same batch. If it lasts too,
+// the rest are taken for a batch, and start seldom and in order. Under steady arrivals, newest and oldest alternate.
 // See journal/a-queue-for-each-resource.md.
 
-// An extra turn comes when the youngest run has lasted extraTicks, and as long again for each extra run that is going.
-const extraTicks = 20
+// An extra turn comes when the youngest run has lasted some time. For a new arrival, that is extraTicks, and as long again
+// for each extra run that is going. For a batch, it is batchTicks for each thread too many.
+const extraTicks, batchTicks = 20, 40
 
 // extras is a queue's account of its extra turns.
 type extras struct {
 	going int
-	// untried says that a run has arrived, or an extra one has left, since the newest last had a turn.
+	// untried says that a run has arrived, or an extra one has proved short, since the newest last had a turn.
 	untried bool
 }
 
@@ -27,13 +28,17 @@ func (c *Controller) startExtra(q *queue) {
 		return
 	}
 	youngest := q.running.Back().Value.(*Ticket)
-	if c.ticks-youngest.placedAt < (1+q.extras.going)*extraTicks {
+	wait := (1 + q.extras.going) * extraTicks
+	if !q.extras.untried {
+		wait = max(c.excess(q), 1) * batchTicks
+	}
+	if c.ticks-youngest.placedAt < wait {
 		return
 	}
 	if !c.hasPlace(q) || !c.isOpen(starts, q.line) || c.excessCalls(q) > 0 {
 		return
 	}
-	newest := !youngest.extra.overtook && (len(q.attempts) == 0 || !q.attempts[0].urgent)
+	newest := q.extras.untried && !youngest.extra.overtook && (len(q.attempts) == 0 || !q.attempts[0].urgent)
 	if !c.hasMemory(q) {
 		fits, last := c.fitsBesideSleepers(q)
 		// A backlog must not use up the last of the memory, or the run that it waits for would find none.
@@ -53,8 +58,9 @@ func (c *Controller) startExtra(q *queue) {
 // endExtra is called as an attempt leaves its place.
 func (t *Ticket) endExtra() {
 	if t.extra.taken {
-		t.queue.extras.going--
-		t.queue.extras.untried = true
+		e := &t.queue.extras
+		e.going--
+		e.untried = e.untried || t.controller.ticks-t.placedAt < extraTicks
 	}
 	t.extra = extraTurn{}
 }

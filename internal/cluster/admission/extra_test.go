@@ -41,7 +41,7 @@ func TestAShortRunOvertakesItsTenantsComputingRuns(t *testing.T) {
 		{4 * modelCores, 1, 0, time.Second},
 		{1000, 5, 0, 1250 * time.Millisecond},
 		{4 * modelCores, 1, 3 * time.Second, 3 * time.Second},
-		{4 * modelCores, 1, 30 * time.Second, TickInterval},
+		{4 * modelCores, 1, 30 * time.Second, 5 * time.Second},
 	} {
 		m := computingModel()
 		m.offerAs(Offer{Tenant: "builds", Sandbox: true}, c.long, 0)
@@ -52,7 +52,7 @@ func TestAShortRunOvertakesItsTenantsComputingRuns(t *testing.T) {
 	}
 }
 
-func TestExtraTurnsAlternateAndGrowRarer(t *testing.T) {
+func TestOnlyTheLastOfABatchStartsOutOfOrder(t *testing.T) {
 	for _, detach := range []bool{false, true} {
 		m := computingModel()
 		var order []int
@@ -68,9 +68,25 @@ func TestExtraTurnsAlternateAndGrowRarer(t *testing.T) {
 				order = append(order, int(run.cost))
 			}
 		}
-		if !slices.Equal(order, []int{0, 1, 2, 19, 3, 18, 4}) {
+		if !slices.Equal(order, []int{0, 1, 2, 19, 3, 4}) {
 			t.Errorf("detached %v: they started in the order %v", detach, order)
 		}
+	}
+}
+
+func TestNewArrivalsDoNotTakeEveryExtraTurn(t *testing.T) {
+	m := computingModel()
+	for i := range 30 {
+		m.offerAs(Offer{Tenant: "builds", Sandbox: true}, 2, time.Duration(i))
+		m.pass(time.Second, nil)
+	}
+	var fresh []bool
+	for _, run := range m.queue[modelCores+1:] {
+		fresh = append(fresh, run.started-run.offered <= extraTicks)
+	}
+	if !slices.Equal(fresh[2:], []bool{true, false, true, false, true}) &&
+		!slices.Equal(fresh[2:], []bool{false, true, false, true, false}) {
+		t.Errorf("whether each extra turn went to a new arrival: %v", fresh)
 	}
 }
 
