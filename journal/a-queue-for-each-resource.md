@@ -99,7 +99,7 @@ For memory, the others must all be asleep and have stopped growing. A backlog's 
 | the sender to 14 receivers of 150 MB under a cap of 3 GB, 8 s after them | 0.4 s | never | 0.3 s |
 | the same, sent straight after them | | | 2.9 s |
 
-The first version gave every waiting run such turns, newest and oldest alternately. Runs that only hash lost nothing by it. Builds did, probably because more of them compile the same dependencies.
+The first version, in f65ac79, gave every waiting run such turns, newest and oldest alternately. Runs that only hash lost nothing by it. Builds did, probably because more of them compile the same dependencies.
 So one of a batch overtakes, and if it lasts, the rest keep their order and the old pace.
 
 | 45 packages of Go's library sent at once, with a cold cache, side by side | before | with extra turns |
