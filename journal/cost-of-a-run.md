@@ -55,3 +55,19 @@ With 5 and 10 ms, 4% fewer runs had landed when the one-second drain ended. Pair
 
 - That a mounted run's 15 calls to stores are most of what it adds. The worker's connections take a tenth of its CPU, and serving FUSE requests 28%. No single function stands out, so nothing was changed there.
 - That rare samples had broken fairness. Both builds fail that check when a drain of 1 s cuts runs off, and neither did on the same seed with 15 s.
+
+## The whole program against 0.3
+
+Commit 4c6ff92 and b275c58 ran alternately, three times each, on an otherwise idle machine of 32 cores. `tidewater` had six workers, scale 0.175
+(700 runs a second) and 25 s. The host was contended in the third run of b275c58, and in the second and third of 4c6ff92.
+
+| | b275c58 | 4c6ff92 |
+| --- | --- | --- |
+| `process`: the worker's CPU for a run, ms | 5.5, 3.6, 5.6 | 4.1, 4.9, 6.4 |
+| `process`: all four roles' | 10.3, 7.6, 10.7 | 8.3, 9.3, 12.2 |
+| `process`: commit p99, ms | 34, 5.5, 19 | 5.6, 13, 23 |
+| `mount`: all four roles' CPU, ms | 15.7, 15.1, 18.6 | 15.7, 17.8, 19.5 |
+| `mount`: commit p99, ms | 24, 48, 42 | 7.4, 79, 45 |
+| `commit-path`, commits a second | 24,457, 24,659, 17,199 | 24,864, 18,110, 16,934 |
+
+No difference is larger than the scatter. The quietest runs put the worker 16% higher with `process` agents. The leader's pipeline cannot show at this rate.

@@ -19,6 +19,8 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
@@ -26,6 +28,9 @@ var runner *sandbox.Runner
 
 func TestMain(m *testing.M) {
 	hosttest.Main()
+	if os.Args[0] == confine.GoCacheProgram {
+		os.Exit(buildcache.GoProgramMain(os.Args[1:]))
+	}
 	if len(os.Args) > 1 && os.Args[1] == "typed" {
 		os.Exit(askTyped(os.Args[2:]))
 	}
