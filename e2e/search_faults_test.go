@@ -2,7 +2,7 @@ package e2e
 
 import "testing"
 
-// A lull is not in the log, and a scan may lose its store half way.
+// A pause is not in the log, and a scan may lose its store half way.
 func TestSearchesStayCurrentWhileNodesFail(t *testing.T) {
 	c := up(t, "--workers", "2")
 	searchAmidChurn(c, func() {

@@ -168,7 +168,7 @@ func TestSearchesAreCurrentAtTheCommitPoint(t *testing.T) {
 }
 
 // searchAmidChurn checks each searcher's result against the workspace just before its commit. They go on at least until
-// meanwhile returns. They commit at once, so that changes fall in every gap: before they seal, while they follow, and in a lull.
+// meanwhile returns. They commit at once, so that changes fall in every gap: before they seal, while they follow, and in a pause.
 func searchAmidChurn(c *cluster, meanwhile func()) {
 	t := c.t
 	c.put("tree/README", "hay\n", "saw/README", "hay\n")

@@ -315,7 +315,7 @@ func (a *attempt) sendCommit(commit *pb.Commit, pauseMs uint32) {
 			a.lose(a.stale)
 			return
 		}
-		submit.Searched = &pb.Searched{Version: a.files.head, Scope: append(submit.Searched.GetScope(), t.scope), LullMs: pauseMs}
+		submit.Searched = &pb.Searched{Version: a.files.head, Scope: append(submit.Searched.GetScope(), t.scope), PauseMs: pauseMs}
 	}
 	a.call(a.id, &pb.Request{Call: &pb.Request_Submit{Submit: submit}}, func(response *pb.Response) {
 		if response.Status == pb.Response_SEARCH_AGAIN {

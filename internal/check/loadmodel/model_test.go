@@ -108,7 +108,7 @@ func TestRandomMixesLand(t *testing.T) {
 }
 
 // Long runs hold what many short ones write. Those that come to a last attempt have cost nobody a share.
-func TestNoLastAttemptIsKilledForAJam(t *testing.T) {
+func TestNoLastAttemptIsKilledWhenAllTenantsWaitAlike(t *testing.T) {
 	t.Parallel()
 	s := newTrial(defaults(), 93039).settings
 	if !playChecked(t, s, generate(t, s)).allLanded() {

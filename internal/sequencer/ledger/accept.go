@@ -15,18 +15,27 @@ import (
 // summaryLength bounds what the run table keeps of a command.
 const summaryLength = 1024
 
+// answerAccept remembers a refusal, so that a late copy of the call gets the same.
+func (rm *runManager) answerAccept(c *call, accept *pb.Accept) {
+	response := rm.accept(c, accept)
+	if response.Status == pb.Response_REFUSED {
+		rm.refusals.add(accept, response.Refusal, rm.state.index)
+	}
+	rm.answer(c, response)
+}
+
 // accept logs a run, once for each id.
 //
 // The sequencer cannot remember every id, and the stores may lag. So the caller says at which index the
 // stores had no receipt for the id, and that is validated like a read: against the ids that ended since.
-func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
-	s := l.state
+func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
+	s := rm.state
 	if r := s.runs.byHash(c.idHash, accept.Run); r != nil {
 		switch {
 		case r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation && !r.orphaned:
-			return l.started(r)
+			return rm.scheduler.started(r)
 		case r.orphaned && accept.Restart && accept.Digest == r.Digest:
-			return l.restart(r, c)
+			return rm.restart(r, c)
 		}
 		return &pb.Response{Status: pb.Response_DUPLICATE, Runs: []*api.LiveRun{describe(r)}}
 	}
@@ -42,28 +51,28 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	if s.mayHaveEnded(&c.asks) {
 		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	}
-	if fenced := l.checkLease(c); fenced != nil {
+	if fenced := rm.checkLease(c); fenced != nil {
 		return fenced
 	}
 	t := s.tenants[cmp.Or(c.request.Tenant, api.DefaultTenant)]
-	if refusal := l.admit(t, accept); refusal != nil {
+	if refusal := rm.admit(t, accept); refusal != nil {
 		return refusal
 	}
-	if doubt := l.refusals.doubt(accept); doubt != nil {
+	if doubt := rm.refusals.doubt(accept); doubt != nil {
 		return doubt
 	} else if c.overdue {
 		return refuse(t, api.QuotaShare, time.Second, fmt.Sprintf("tenant %s asks for more than its share of the leading sequencer", t.Name))
 	}
-	r, kind := c.newRun, l.draft.slabs.acceptedKinds.next()
-	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, l.now.UnixNano(), r.Accepted
+	r, kind := c.newRun, rm.draft.slabs.acceptedKinds.next()
+	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, rm.now.UnixNano(), r.Accepted
 	s.add(r, t)
-	l.draft.record().Kind = kind
+	rm.draft.record().Kind = kind
 	if accept.Killed && accept.Ending != nil {
-		return l.finish(r, &pb.Finish{Receipt: accept.Ending})
+		return rm.finish(r, &pb.Finish{Receipt: accept.Ending})
 	} else if accept.Killed {
-		return l.kill(&pb.Kill{Run: accept.Run})
+		return rm.kill(&pb.Kill{Run: accept.Run})
 	}
-	return l.started(r)
+	return rm.scheduler.started(r)
 }
 
 // checkEnding accepts no ending, or one that finish will.
@@ -87,11 +96,11 @@ func acceptedOf(accept *pb.Accept) *pb.Accepted {
 }
 
 // checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
-func (l *Leader) checkLease(c *call) *pb.Response {
-	if l.state.leases[c.lease] {
+func (rm *runManager) checkLease(c *call) *pb.Response {
+	if rm.state.leases[c.lease] {
 		return nil
 	}
-	l.refusals.add(c.request.GetAccept(), nil, l.state.index)
+	rm.refusals.add(c.request.GetAccept(), nil, rm.state.index)
 	return &pb.Response{Status: pb.Response_FENCED}
 }
 
@@ -106,10 +115,10 @@ func endedSince(id string, absentAt uint64) question {
 func (s *State) mayHaveEnded(q *question) bool { return len(s.ended.appendStale(nil, q)) > 0 }
 
 // recall picks out the ids for which a refusal might be untrue.
-func (l *Leader) recall(recall *pb.Recall) *pb.Response {
+func (rm *runManager) recall(recall *pb.Recall) *pb.Response {
 	response := &pb.Response{}
 	for _, id := range recall.GetRuns() {
-		if l.state.runs.byID(id) != nil || l.state.mayHaveEnded(new(endedSince(id, recall.AbsentAtIndex))) {
+		if rm.state.runs.byID(id) != nil || rm.state.mayHaveEnded(new(endedSince(id, recall.AbsentAtIndex))) {
 			response.Known = append(response.Known, id)
 		}
 	}
@@ -117,7 +126,7 @@ func (l *Leader) recall(recall *pb.Recall) *pb.Response {
 }
 
 // admit returns the refusal of a tenant's new run, or nil. One that is killed already needs only room for its receipt.
-func (l *Leader) admit(t *tenant, accept *pb.Accept) *pb.Response {
+func (rm *runManager) admit(t *tenant, accept *pb.Accept) *pb.Response {
 	killed := accept.Killed || accept.Bookkeeping
 	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
 	case t.Paused && !killed:
@@ -127,18 +136,21 @@ func (l *Leader) admit(t *tenant, accept *pb.Accept) *pb.Response {
 	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && !accept.Bookkeeping:
 		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history and %d of output and kept changes, and may add %d in all",
 			t.Name, t.bytes, t.attached.bytes, t.MaxBytes))
-	case l.diskLow != "":
-		return refuse(t, "disk", 10*time.Second, l.diskLow)
-	case !killed && l.mustWaitForStores(t):
-		return refuse(t, "store_lag", time.Second, l.lag.describe())
+	case rm.nodes.diskLow != "":
+		return refuse(t, "disk", 10*time.Second, rm.nodes.diskLow)
+	case !killed && rm.nodes.mustWaitForStores(t):
+		return refuse(t, "store_lag", time.Second, rm.nodes.lag.describe())
 	}
 	return nil
 }
 
-func (l *Leader) started(r *run) *pb.Response {
-	response, start := l.draft.slabs.responses.next(), l.draft.slabs.starts.next()
+func (sc *scheduler) started(r *run) *pb.Response {
+	response, start := sc.draft.slabs.responses.next(), sc.draft.slabs.starts.next()
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
 	start.ByAge, response.Start = r.began.GetByAge(), start
+	if !start.Reserving || start.ByAge {
+		sc.advise(start)
+	}
 	return response
 }

@@ -137,7 +137,7 @@ func TestARunThatRepairsParksNobodyWhileItIdles(t *testing.T) {
 	}
 }
 
-func TestALullPutsOffOnlyTheWaitersThatItConcerns(t *testing.T) {
+func TestAPausePutsOffOnlyTheWaitersThatItConcerns(t *testing.T) {
 	c := newCluster(t, Options{})
 	searcher := c.start("searcher")
 	holder, other := c.start("holder").holding(files("d/searcher"), nil), c.start("other").holding(files("e/x", "d/y"), nil)
@@ -145,7 +145,7 @@ func TestALullPutsOffOnlyTheWaitersThatItConcerns(t *testing.T) {
 	parked := searcher.searched(searcher.fork, 50).waits()
 	holder.submit(nil, put("d/holder")).commits()
 	again := parked.is(pb.Response_SEARCH_AGAIN)
-	same(t, again.Lull, true)
+	same(t, again.Pause, true)
 
 	other.submit(nil).commits()
 	outside.commits()

@@ -151,21 +151,21 @@ func linesOf(c *call) prefetch.List {
 func firstFew[T any](list []T, few int) []T { return list[:min(len(list), few)] }
 
 // loadedRuns yields some runs that wait, having loaded ahead what a look at each reads. The caller may end any wait.
-func (l *Leader) loadedRuns(waiting []*run) iter.Seq[*run] {
+func (sc *scheduler) loadedRuns(waiting []*run) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
 		for group := range slices.Chunk(waiting, runsAhead) {
-			l.load(group, prefetch.Add)
-			l.load(group, func(lines prefetch.List, r *run) prefetch.List {
+			sc.load(group, prefetch.Add)
+			sc.load(group, func(lines prefetch.List, r *run) prefetch.List {
 				return prefetch.Add(prefetch.Add(prefetch.Add(lines, r.wait), r.owner), &r.UnixNs)
 			})
-			l.load(group, func(lines prefetch.List, r *run) prefetch.List { return r.owner.Lines(lines) })
-			l.load(group, func(lines prefetch.List, r *run) prefetch.List {
+			sc.load(group, func(lines prefetch.List, r *run) prefetch.List { return r.owner.Lines(lines) })
+			sc.load(group, func(lines prefetch.List, r *run) prefetch.List {
 				blocker, _ := r.owner.Blocker()
 				return prefetch.Add(lines, blocker)
 			})
-			l.load(group, func(lines prefetch.List, r *run) prefetch.List {
+			sc.load(group, func(lines prefetch.List, r *run) prefetch.List {
 				if blocker, _ := r.owner.Blocker(); blocker != nil {
-					return prefetch.Add(lines, l.state.runs.bySerial(blocker.Serial))
+					return prefetch.Add(lines, sc.state.runs.bySerial(blocker.Serial))
 				}
 				return lines
 			})
@@ -178,10 +178,10 @@ func (l *Leader) loadedRuns(waiting []*run) iter.Seq[*run] {
 	}
 }
 
-func (l *Leader) load(runs []*run, add func(prefetch.List, *run) prefetch.List) {
-	l.lines = l.lines[:0]
+func (sc *scheduler) load(runs []*run, add func(prefetch.List, *run) prefetch.List) {
+	sc.lines = sc.lines[:0]
 	for _, r := range runs {
-		l.lines = add(l.lines, r)
+		sc.lines = add(sc.lines, r)
 	}
-	l.lines.Load()
+	sc.lines.Load()
 }

@@ -29,9 +29,9 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 	case change.SetTenant != nil:
 		err = l.setTenant(change.PreviousTenant, change.SetTenant, change.MailboxesScanned)
 	case change.DrainNode != "":
-		err = l.drain(change.DrainNode)
+		err = l.nodes.drain(change.DrainNode)
 	case change.RemoveNode != "":
-		err = l.removeNode(change.RemoveNode)
+		err = l.nodes.removeNode(change.RemoveNode)
 	case change.Trust != nil:
 		err = l.changeTrust(change.Trust)
 	case change.KeepVersions != nil && *change.KeepVersions != l.state.config.KeepVersions:
@@ -77,8 +77,8 @@ func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
 	return nil
 }
 
-func (l *Leader) drain(name string) error {
-	node := l.state.nodes[name]
+func (nm *nodeManager) drain(name string) error {
+	node := nm.state.nodes[name]
 	switch {
 	case node == nil:
 		return fmt.Errorf("there is no node %q", name)
@@ -86,26 +86,26 @@ func (l *Leader) drain(name string) error {
 		return nil
 	}
 	stays := func(other *pb.Node) bool { return other.Role == node.Role && other.Name != name && !other.Draining }
-	if (node.Role == roleWorker || node.Role == roleGateway) && !slices.ContainsFunc(l.state.config.Nodes, stays) {
+	if (node.Role == roleWorker || node.Role == roleGateway) && !slices.ContainsFunc(nm.state.config.Nodes, stays) {
 		return fmt.Errorf("%s is the only %s that is not leaving: add another first", name, node.Role)
 	}
-	stores := l.stores()
+	stores := nm.stores()
 	for i := range stores {
 		stores[i].Draining = stores[i].Draining || stores[i].Name == name
 	}
-	if shard, stranded := placement.Stranded(l.state.config.Shards, stores, name); stranded {
+	if shard, stranded := placement.Stranded(nm.state.config.Shards, stores, name); stranded {
 		return fmt.Errorf("shard %d of %s has nowhere to go: add a store first, on a machine without its other replicas",
 			shard, name)
 	}
 	node = node.CloneVT()
 	node.Draining = true
-	l.reconfigure(&pb.Reconfigured{SetNode: node})
+	nm.reconfigure(&pb.Reconfigured{SetNode: node})
 	return nil
 }
 
 // removeNode forgets a node that has no data and no runs. Removing one that is not there changes nothing.
-func (l *Leader) removeNode(name string) error {
-	s := l.state
+func (nm *nodeManager) removeNode(name string) error {
+	s := nm.state
 	if len(name) > limits.NameLength {
 		return fmt.Errorf("a node's name has at most %d bytes", limits.NameLength)
 	}
@@ -120,14 +120,14 @@ func (l *Leader) removeNode(name string) error {
 	if runs := s.runs.on(name); len(runs) > 0 {
 		return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, runs[0].Run)
 	}
-	l.forget(&pb.Reconfigured{RemoveNode: name})
+	nm.forget(&pb.Reconfigured{RemoveNode: name})
 	return nil
 }
 
 // forget logs a change that takes a node out of the configuration.
-func (l *Leader) forget(change *pb.Reconfigured) {
-	l.reconfigure(change)
+func (nm *nodeManager) forget(change *pb.Reconfigured) {
+	nm.reconfigure(change)
 	name := cmp.Or(change.RemoveNode, change.ForgetNode)
-	delete(l.members, name)
-	l.health.monitor.Forget(name)
+	delete(nm.members, name)
+	nm.health.monitor.Forget(name)
 }

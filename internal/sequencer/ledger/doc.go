@@ -5,8 +5,9 @@
 // each record as it makes it, with the same code as a follower. It adds only what a new leader can do
 // without: queues, timers and calls that wait.
 //
-// Its main parts are a validator for the changed keys, a runTable for the live runs, and a Sealer that finishes
-// what the Leader has decided.
+// A Leader passes each call to its parts. A commitValidator says whether reads are current, a runManager accepts and ends
+// runs, a scheduler says who reserves and who waits, and a nodeManager keeps leases and shards. A Sealer finishes what
+// they have decided.
 //
 // The package has no goroutine, clock or socket. The caller's duties, in order:
 //

@@ -10,7 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
+func (rm *runManager) finish(r *run, finish *pb.Finish) *pb.Response {
 	receipt := cmp.Or(finish.Receipt, &api.Receipt{})
 	if receipt.Outcome != api.Aborted && receipt.Outcome != api.Killed {
 		return invalid(fmt.Errorf("a run that does not commit is aborted or killed, not %q", receipt.Outcome))
@@ -18,55 +18,55 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 	if err := errors.Join(checkReceipt(receipt), checkBody(r.Serial, finish.Output), checkBody(r.Serial, finish.KeptChanges)); err != nil {
 		return invalid(err)
 	}
-	if !l.state.staged(r, finish.Proofs, nil, finish.Output, finish.KeptChanges) {
+	if !rm.state.staged(r, finish.Proofs, nil, finish.Output, finish.KeptChanges) {
 		return &pb.Response{Status: pb.Response_STAGE_AGAIN}
 	}
 	last := numbered(receipt.Conflicts, r.attempt())
-	l.fillReceipt(r, receipt)
+	rm.fillReceipt(r, receipt)
 	if receipt.Reason == api.ReasonConflict && !r.between() {
 		receipt.ConflictAborts++
 		receipt.Conflicts = slices.Concat(receipt.Conflicts, last)
 	}
 	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
-	l.draft.logged += len(finish.KeptChanges.GetInline())
-	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: l.state.head}, effects{})
+	rm.draft.logged += len(finish.KeptChanges.GetInline())
+	rm.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: rm.state.head}, effects{})
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }
 
 // killRun gives a run its receipt without its worker, whose later calls are answered ENDED.
-func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
+func (rm *runManager) killRun(r *run, reason, detail string) *api.Receipt {
 	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}
-	l.fillReceipt(r, receipt)
-	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: l.state.head}, effects{})
+	rm.fillReceipt(r, receipt)
+	rm.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: rm.state.head}, effects{})
 	return receipt
 }
 
-func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
+func (rm *runManager) fillReceipt(r *run, receipt *api.Receipt) {
 	receipt.Id, receipt.Tenant, receipt.Worker, receipt.LostWorker, receipt.Summary = r.Run, r.Tenant, r.Node, r.LostWorker, r.Summary
 	receipt.Attempts, receipt.ConflictAborts, receipt.Conflicts = r.attempt(), r.aborts, r.conflicts
 	receipt.Operators = r.Operators
-	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, l.now.UnixNano())
+	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, rm.now.UnixNano())
 }
 
-func (l *Leader) end(r *run, end *pb.End, e effects) {
+func (rm *runManager) end(r *run, end *pb.End, e effects) {
 	// An ordinary receipt is free.
 	const freeReceipt = 4 << 10
 	excess := max(0, end.Receipt.SizeVT()-freeReceipt)
-	if l.draft.logged += excess; !r.Operators {
+	if rm.draft.logged += excess; !r.Operators {
 		end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize() + uint64(excess+searchBytes(end.Commit))
 	}
 	end.MarksReverts = true
-	l.state.applyEnd(end, e)
-	kind := l.draft.slabs.endKinds.next()
+	rm.state.applyEnd(end, e)
+	kind := rm.draft.slabs.endKinds.next()
 	kind.End = end
-	l.draft.record().Kind = kind
+	rm.draft.record().Kind = kind
 	r.setLosing(false)
-	r.returnRation()
-	l.draft.logged += len(end.Output.GetInline())
+	r.refundTokens()
+	rm.draft.logged += len(end.Output.GetInline())
 	if r.owner != nil || r.wait != nil {
-		l.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
+		rm.scheduler.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
 	}
 	for _, c := range r.watchers {
-		l.answer(c, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
+		rm.answer(c, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
 	}
 }

@@ -49,7 +49,7 @@ func (l *Leader) decideFenced(request *pb.Request) *pb.Response {
 	case request.GetGetHead() != nil:
 		return &pb.Response{}
 	case request.GetKill() != nil:
-		response = l.kill(request.GetKill())
+		response = l.runs.kill(request.GetKill())
 	case request.GetConfigure() != nil:
 		response = l.configure(request.GetConfigure())
 	default:

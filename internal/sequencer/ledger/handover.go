@@ -16,20 +16,20 @@ import (
 const handoverFiles, handoverBytes = 16, 32 << 10
 
 // noteForHandover remembers a commit that others may be waiting for.
-func (l *Leader) noteForHandover(commit *pb.Commit) {
-	if l.lastContested = nil; len(commit.Mutations) <= handoverFiles {
-		l.lastContested = commit
+func (sc *scheduler) noteForHandover(commit *pb.Commit) {
+	if sc.lastContested = nil; len(commit.Mutations) <= handoverFiles {
+		sc.lastContested = commit
 	}
 }
 
 // handover returns the head's entries for those of the held files that the last contested commit put in the log.
-func (l *Leader) handover(held []keys.Key) (files []*pb.Entry) {
-	commit, room := l.lastContested, uint64(handoverBytes)
+func (sc *scheduler) handover(held []keys.Key) (files []*pb.Entry) {
+	commit, room := sc.lastContested, uint64(handoverBytes)
 	for _, m := range commit.GetMutations() {
 		if m.Op != pb.Mutation_PUT_FILE || m.Body.GetSerial() != 0 || len(m.Body.GetDelta()) > 0 || m.Body.GetSize() > room {
 			continue
 		}
-		if key := keys.File(m.Key); slices.Contains(held, key) && len(l.state.appendStale(nil, commit.Version, key)) == 0 {
+		if key := keys.File(m.Key); slices.Contains(held, key) && len(sc.state.appendStale(nil, commit.Version, key)) == 0 {
 			room -= m.Body.GetSize()
 			files = append(files, &pb.Entry{
 				Kind: pb.Entry_FILE, Name: m.Key, Version: commit.Version, BaseVersion: commit.Version, Mode: m.Mode, MtimeNs: m.MtimeNs,

@@ -38,32 +38,32 @@ func newNodeHealth(config *pb.Config) nodeHealth {
 	return h
 }
 
-func (l *Leader) judgeHealth(elapsed time.Duration) {
-	nodes, stalledStores := l.state.config.Nodes, l.watchShards(elapsed)
+func (nm *nodeManager) judgeHealth(elapsed time.Duration) {
+	nodes, stalledStores := nm.state.config.Nodes, nm.watchShards(elapsed)
 	observations := make([]health.Observation, len(nodes))
 	for i, node := range nodes {
-		observations[i] = l.observe(node, stalledStores[node.Name])
+		observations[i] = nm.observe(node, stalledStores[node.Name])
 	}
-	l.health.verdicts = map[string]health.Verdict{}
-	for i, verdict := range l.health.monitor.Judge(elapsed, observations) {
+	nm.health.verdicts = map[string]health.Verdict{}
+	for i, verdict := range nm.health.monitor.Judge(elapsed, observations) {
 		node := nodes[i]
 		if verdict != (health.Verdict{}) {
-			l.health.verdicts[node.Name] = verdict
+			nm.health.verdicts[node.Name] = verdict
 		}
 		if node.Stall != verdict.Stall || node.Excluded != verdict.Excluded {
 			node = node.CloneVT()
 			node.Stall, node.Excluded = verdict.Stall, verdict.Excluded
-			l.reconfigure(&pb.Reconfigured{SetNode: node})
+			nm.reconfigure(&pb.Reconfigured{SetNode: node})
 		}
 	}
 }
 
 // observe completes what a node's shards show, if it has any, with its lease and its own report.
-func (l *Leader) observe(node *pb.Node, o health.Observation) health.Observation {
-	m := l.members[node.Name]
+func (nm *nodeManager) observe(node *pb.Node, o health.Observation) health.Observation {
+	m := nm.members[node.Name]
 	switch {
 	case node.Lost:
-		o = health.Observation{Silent: true, Lasted: l.clock - m.heard}
+		o = health.Observation{Silent: true, Lasted: nm.clock - m.heard}
 	case m.heartbeat.GetProblem() != "":
 		o = health.Observation{Problem: m.heartbeat.Problem}
 	case m.heartbeat.GetStuck(): // release 0.3 gives the reason only as a note
@@ -81,14 +81,14 @@ func (l *Leader) observe(node *pb.Node, o health.Observation) health.Observation
 
 // watchShards returns an observation of each store on which a shard has stalled. It is excused unless another replica
 // of that shard makes progress: the cause may be the log, or a body that none of them has.
-func (l *Leader) watchShards(elapsed time.Duration) map[string]health.Observation {
-	watched, stalled := make(map[holding]health.Progress, len(l.health.shards)), map[string]health.Observation{}
-	for i, shard := range l.state.config.Shards {
+func (nm *nodeManager) watchShards(elapsed time.Duration) map[string]health.Observation {
+	watched, stalled := make(map[holding]health.Progress, len(nm.health.shards)), map[string]health.Observation{}
+	for i, shard := range nm.state.config.Shards {
 		holders := slices.Concat(shard.Replicas, shard.Joining)
-		holders = slices.DeleteFunc(holders, func(name string) bool { return l.state.nodes[name].Lost })
+		holders = slices.DeleteFunc(holders, func(name string) bool { return nm.state.nodes[name].Lost })
 		excused := true
 		for _, name := range holders {
-			progress := l.noteProgress(elapsed, holding{name, i})
+			progress := nm.noteProgress(elapsed, holding{name, i})
 			watched[holding{name, i}] = progress
 			if progress.Waited() < shardStallAfter/2 && slices.Contains(shard.Replicas, name) {
 				excused = false
@@ -106,19 +106,19 @@ func (l *Leader) watchShards(elapsed time.Duration) map[string]health.Observatio
 			stalled[name] = o
 		}
 	}
-	l.health.shards = watched
+	nm.health.shards = watched
 	return stalled
 }
 
-func (l *Leader) noteProgress(elapsed time.Duration, h holding) health.Progress {
-	progress, report := l.health.shards[h], l.progress(h.store, h.shard)
+func (nm *nodeManager) noteProgress(elapsed time.Duration, h holding) health.Progress {
+	progress, report := nm.health.shards[h], nm.progress(h.store, h.shard)
 	if report == nil {
 		progress.Wait(elapsed)
 		return progress
 	}
-	shard := l.state.config.Shards[h.shard]
+	shard := nm.state.config.Shards[h.shard]
 	moving := len(shard.Joining)+len(shard.Leaving) > 0
-	left := report.DurableIndex < l.state.dataIndex || moving && !l.caughtUp(h.shard, h.store)
+	left := report.DurableIndex < nm.state.dataIndex || moving && !nm.caughtUp(h.shard, h.store)
 	progress.Note(elapsed, report.DurableIndex+report.Steps, left)
 	return progress
 }

@@ -38,7 +38,7 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 	if len(marks.KeptForks) > 0 {
 		horizon = min(horizon, marks.KeptForks[0].Fork)
 	}
-	marks.OldestPin = l.pins.oldest(horizon, l.clock)
+	marks.OldestPin = l.nodes.pins.oldest(horizon, l.clock)
 	if marks.OldestPin > 0 {
 		horizon = min(horizon, marks.OldestPin)
 	}

@@ -21,15 +21,15 @@ import (
 // importPaths bounds one import, and with it the summaries that wait in memory.
 const importPaths = 50_000_000
 
-func (l *Leader) addChunk(r *run, add *pb.AddChunk) *pb.Response {
-	s := l.state
+func (cv *commitValidator) addChunk(r *run, add *pb.AddChunk) *pb.Response {
+	s := cv.state
 	switch logged := uint32(len(r.chunks)); {
 	case add.Number < logged:
 		return &pb.Response{}
 	case add.Number > logged:
 		return invalid(fmt.Errorf("chunk %d cannot follow %d chunks", add.Number, logged))
 	}
-	if err := errors.Join(l.checkFork(add.Fork), checkMutations(r.Serial, add.Mutations)); err != nil {
+	if err := errors.Join(cv.checkFork(add.Fork), checkMutations(r.Serial, add.Mutations)); err != nil {
 		return invalid(err)
 	}
 	if stale := s.appendStale(nil, add.Fork, chunkReads(add.Mutations)...); len(stale) > 0 {
@@ -47,7 +47,7 @@ func (l *Leader) addChunk(r *run, add *pb.AddChunk) *pb.Response {
 		}
 	}
 	chunk := &pb.Chunk{Serial: r.Serial, Number: add.Number, Head: s.head, Mutations: add.Mutations}
-	l.log(&pb.Record{Kind: &pb.Record_Chunk{Chunk: chunk}})
+	cv.log(&pb.Record{Kind: &pb.Record_Chunk{Chunk: chunk}})
 	r.age = 0
 	return &pb.Response{}
 }

@@ -10,13 +10,13 @@ const listedRuns = 100_000
 
 func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 	s := l.state
-	if l.use = nil; inspect.UseOnly {
-		return &pb.Response{Use: l.recentUse()}
+	if l.nodes.use = nil; inspect.UseOnly {
+		return &pb.Response{Use: l.nodes.recentUse()}
 	}
-	response := &pb.Response{Config: s.config, Use: l.recentUse()}
+	response := &pb.Response{Config: s.config, Use: l.nodes.recentUse()}
 	if inspect.Nodes {
 		for _, node := range s.config.Nodes {
-			if beat := l.members[node.Name].heartbeat; beat != nil {
+			if beat := l.nodes.members[node.Name].heartbeat; beat != nil {
 				response.Heartbeats = append(response.Heartbeats, beat)
 			}
 		}
@@ -41,17 +41,17 @@ func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 }
 
 // recentUse has every tenant's totals, as of the last second.
-func (l *Leader) recentUse() []*pb.TenantUse {
-	if l.use == nil {
-		for _, settings := range l.state.config.Tenants {
-			t := l.state.tenants[settings.Name]
-			l.use = append(l.use, &pb.TenantUse{
+func (nm *nodeManager) recentUse() []*pb.TenantUse {
+	if nm.use == nil {
+		for _, settings := range nm.state.config.Tenants {
+			t := nm.state.tenants[settings.Name]
+			nm.use = append(nm.use, &pb.TenantUse{
 				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.usedBytes(),
 				LiveRuns: uint32(t.live), Refused: t.refused, CommitLag: float32(t.lag()),
 			})
 		}
 	}
-	return l.use
+	return nm.use
 }
 
 func describe(r *run) *api.LiveRun {

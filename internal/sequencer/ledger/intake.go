@@ -16,7 +16,7 @@ const (
 	// laneCalls bounds each of a tenant's two queues.
 	laneCalls = 1 << 17
 	// A new run is refused once it has waited for this many rounds of the timers, which stand still in a stall.
-	acceptPatience = 100
+	acceptTimeoutRounds = 100
 )
 
 // An intake holds the calls that have yet to be decided.
@@ -40,13 +40,13 @@ func newIntake() intake {
 }
 
 // laneOf returns nil if there is no such tenant.
-func (l *Leader) laneOf(name string) *lane {
-	lanes := l.intake.lanes
-	if n := lanes[name]; n != nil || l.state.tenants[name] == nil {
+func (t *term) laneOf(name string) *lane {
+	lanes := t.intake.lanes
+	if n := lanes[name]; n != nil || t.state.tenants[name] == nil {
 		return n
 	}
 	shared := name
-	if l.options.FirstComeFirstServed {
+	if t.options.FirstComeFirstServed {
 		shared = "all tenants"
 	}
 	if lanes[shared] == nil {
@@ -102,7 +102,7 @@ func (in *intake) popGroup(group []*call) (_ []*call, work uint64) {
 func (in *intake) expire() {
 	in.rounds++
 	for _, n := range in.lanes {
-		for n.news.len() > 0 && in.rounds-n.news.first().round > acceptPatience {
+		for n.news.len() > 0 && in.rounds-n.news.first().round > acceptTimeoutRounds {
 			c := n.news.pop()
 			c.overdue = true
 			n.underWay.push(c)

@@ -56,18 +56,18 @@ func (g *lag) behind(applied, head uint64) uint64 {
 	return loggedBy(max(applied, head)) - loggedBy(applied)
 }
 
-func (l *Leader) measureLag(elapsed time.Duration) {
-	g, s := &l.lag, l.state
-	if count := len(g.offsets); count == 0 || g.logged-g.offsets[count-1].logged > l.options.LagBytes/256 {
+func (nm *nodeManager) measureLag(elapsed time.Duration) {
+	g, s := &nm.lag, nm.state
+	if count := len(g.offsets); count == 0 || g.logged-g.offsets[count-1].logged > nm.options.LagBytes/256 {
 		g.offsets = append(g.offsets, offset{s.index, g.logged})
 	}
 	for len(g.offsets) > 1 && g.offsets[1].index <= s.marks.DurableIndex {
 		g.offsets = g.offsets[1:]
 	}
-	lost := l.groundLost()
+	lost := nm.groundLost()
 	g.slow, g.lost = nil, 0
 	for _, shard := range s.config.Shards {
-		slow := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return lost[name] <= l.options.LagBytes })
+		slow := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return lost[name] <= nm.options.LagBytes })
 		if minority := len(shard.Replicas) / 2; len(slow) > minority {
 			sort.SliceStable(slow, func(i, j int) bool { return lost[slow[i]] > lost[slow[j]] })
 			if least := lost[slow[minority]]; least > g.lost {
@@ -75,25 +75,25 @@ func (l *Leader) measureLag(elapsed time.Duration) {
 			}
 		}
 	}
-	l.weighLoads(elapsed)
+	nm.weighLoads(elapsed)
 }
 
 // groundLost returns how many bytes further behind each store is than it has been.
-func (l *Leader) groundLost() map[string]uint64 {
+func (nm *nodeManager) groundLost() map[string]uint64 {
 	lost, closest := map[string]uint64{}, map[*member]uint64{}
-	placed := l.state.config.Shards
-	for _, node := range l.state.config.Nodes {
-		m := l.members[node.Name]
+	placed := nm.state.config.Shards
+	for _, node := range nm.state.config.Nodes {
+		m := nm.members[node.Name]
 		shards := m.heartbeat.GetShards()
-		best, known := l.lag.closest[m]
-		keptUp := known && best <= l.options.LagBytes/8 && m.heartbeat.GetReady()
+		best, known := nm.lag.closest[m]
+		keptUp := known && best <= nm.options.LagBytes/8 && m.heartbeat.GetReady()
 		if node.Lost || len(shards) == 0 || !keptUp && slices.ContainsFunc(shards, copying) {
 			continue
 		}
 		var behind uint64 // as of its heartbeat, so that silence adds nothing
 		for _, shard := range shards {
 			if i := int(shard.GetShard()); i < len(placed) && slices.Contains(placed[i].Replicas, node.Name) {
-				behind = max(behind, l.lag.behind(shard.GetAppliedIndex(), m.heardAtIndex))
+				behind = max(behind, nm.lag.behind(shard.GetAppliedIndex(), m.heardAtIndex))
 			}
 		}
 		if !known || behind < best {
@@ -101,32 +101,32 @@ func (l *Leader) groundLost() map[string]uint64 {
 		}
 		closest[m], lost[node.Name] = best, behind-best
 	}
-	l.lag.closest = closest
+	nm.lag.closest = closest
 	return lost
 }
 
 func copying(shard *pb.ShardProgress) bool { return shard.GetAppliedIndex() <= shard.GetCopiedIndex() }
 
-func (l *Leader) weighLoads(elapsed time.Duration) {
-	loads := make(map[*tenant]load, len(l.lag.loads))
+func (nm *nodeManager) weighLoads(elapsed time.Duration) {
+	loads := make(map[*tenant]load, len(nm.lag.loads))
 	var heaviest float64
-	for _, t := range l.state.tenants {
+	for _, t := range nm.state.tenants {
 		now, kept := load{counted: t.cost}, max(0, 1-float64(elapsed)/float64(fairqueue.Horizon))
-		if l.mustWaitForStores(t) {
+		if nm.mustWaitForStores(t) {
 			kept = 1 // or the lightest would in time be the heaviest
 		}
-		if before, known := l.lag.loads[t]; known {
+		if before, known := nm.lag.loads[t]; known {
 			now.recent = before.recent*kept + float64(t.cost-before.counted)/float64(max(t.Weight, 1))
 		}
 		loads[t], heaviest = now, max(heaviest, now.recent)
 	}
-	l.lag.loads, l.lag.heaviest = loads, heaviest
+	nm.lag.loads, nm.lag.heaviest = loads, heaviest
 }
 
 // mustWaitForStores reports whether a tenant's new runs are refused for the sake of slow stores.
-func (l *Leader) mustWaitForStores(t *tenant) bool {
-	g := &l.lag
-	return g.slow != nil && g.loads[t].recent >= g.heaviest*(2-float64(g.lost)/float64(l.options.LagBytes))
+func (nm *nodeManager) mustWaitForStores(t *tenant) bool {
+	g := &nm.lag
+	return g.slow != nil && g.loads[t].recent >= g.heaviest*(2-float64(g.lost)/float64(nm.options.LagBytes))
 }
 
 func (g *lag) describe() string {

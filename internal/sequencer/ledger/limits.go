@@ -24,22 +24,22 @@ const (
 	fewMutations = 16
 )
 
-func (l *Leader) checkFork(fork uint64) error {
-	if fork > l.state.head {
+func (t *term) checkFork(fork uint64) error {
+	if fork > t.state.head {
 		return fmt.Errorf("version %d does not exist yet", fork)
 	}
 	return nil
 }
 
 // checkCommit is what checkSubmit cannot tell.
-func (l *Leader) checkCommit(r *run, commit *pb.Commit) error {
+func (cv *commitValidator) checkCommit(r *run, commit *pb.Commit) error {
 	switch {
 	case r.DryRun:
 		return errors.New("a dry run cannot commit")
 	case int(commit.Chunks) != len(r.chunks):
 		return fmt.Errorf("the commit publishes %d chunks, but %d were logged", commit.Chunks, len(r.chunks))
 	}
-	return l.checkFork(commit.Fork)
+	return cv.checkFork(commit.Fork)
 }
 
 // checkSubmit needs only the serial of the run that submits.

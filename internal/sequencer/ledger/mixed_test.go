@@ -105,7 +105,7 @@ func (r *mixedRun) hear(reply *answer) {
 	case pb.Response_FENCED, pb.Response_REFUSED, pb.Response_LOOK_AGAIN, pb.Response_DUPLICATE:
 		r.accept(r.follower.runs.byID(r.attempt.Run) != nil)
 	case pb.Response_SEARCH_AGAIN:
-		r.searched.Version, r.searched.LullMs = reply.Head, 100
+		r.searched.Version, r.searched.PauseMs = reply.Head, 100
 	case pb.Response_CONFLICT:
 		if r.follower.runs.byID(r.attempt.Run) != nil && r.start.Token {
 			r.Fatalf("run %s lost while it had the token", r.attempt.Run)
@@ -158,10 +158,10 @@ func (c *cluster) checkCommits(all []*mixedRun) {
 	}
 }
 
-// Reservations, stocks, lulls, pauses and restarts each make a call wait in their own way.
+// Reservations, pacing, searches, paused tenants and restarts each make a call wait in their own way.
 func TestEveryKindOfWaitTogether(t *testing.T) {
 	// Runs that share a few files land one at a time, so what is bounded is the time between receipts.
-	const tick, arrivals, patience = 25 * time.Millisecond, 2400, 15 * time.Second
+	const tick, arrivals, stallLimit = 25 * time.Millisecond, 2400, 15 * time.Second
 	for seed := range *mixedSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -180,7 +180,7 @@ func TestEveryKindOfWaitTogether(t *testing.T) {
 					ended, progressed = len(c.ends), c.now
 				}
 				switch {
-				case c.now.Sub(progressed) > patience:
+				case c.now.Sub(progressed) > stallLimit:
 					t.Fatalf("%d runs are stuck, such as %v", len(live), live[0].next)
 				case i == arrivals:
 					resume()

@@ -35,6 +35,35 @@ const (
 	runsPerWork = 128
 )
 
+// A nodeManager keeps the nodes' leases, judges their health and places the shards.
+type nodeManager struct {
+	*term
+	loseWorker func(r *run, what string)
+
+	members     map[string]*member
+	leasesDue   bool   // some that have run out were left for the next batch
+	diskLow     string // why new runs are refused
+	lag         lag
+	moves       map[int]move
+	health      nodeHealth
+	rollback    rollback
+	pins        pins
+	use         []*pb.TenantUse
+	shortConfig *pb.Config
+}
+
+func newNodeManager(t *term) *nodeManager {
+	config := t.state.config
+	nm := &nodeManager{
+		term: t, members: map[string]*member{}, moves: map[int]move{},
+		health: newNodeHealth(config), rollback: newRollback(config), pins: newPins(t.state.marks),
+	}
+	for _, node := range config.Nodes {
+		nm.members[node.Name] = &member{}
+	}
+	return nm
+}
+
 // A member is what the leader has heard from a node.
 type member struct {
 	heard        time.Duration
@@ -44,14 +73,14 @@ type member struct {
 	knowsUse     bool          // none is missing from those
 }
 
-func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
-	s, node := l.state, beat.Node
+func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
+	s, node := nm.state, beat.Node
 	if name := node.GetName(); name == "" || len(name) > limits.NameLength ||
 		!slices.Contains([]string{roleSequencer, roleStore, roleGateway, roleWorker}, node.Role) {
 		return invalid(fmt.Errorf("a node needs a name and a role, not %q and %q", name, node.GetRole()))
 	}
 	if node.Role == roleStore && !s.wasRemoved(node.Name) {
-		l.hearStore(beat)
+		nm.hearStore(beat)
 	}
 	known := s.nodes[node.Name]
 	fresh := known == nil || known.Incarnation != node.Incarnation
@@ -68,10 +97,10 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	case known == nil && len(s.nodes) >= maxNodes:
 		return invalid(fmt.Errorf("a cluster may have at most %d nodes: remove some that are gone", maxNodes))
 	case fresh:
-		if !l.loseRunsOf(known, "restarted") {
-			l.health.monitor.Restarted(node.Name)
+		if !nm.loseRunsOf(known, "restarted") {
+			nm.health.monitor.Restarted(node.Name)
 		}
-		l.members[node.Name] = &member{}
+		nm.members[node.Name] = &member{}
 	}
 	// A restart ends a drain, except that a store's lasts until it is removed.
 	draining := node.Draining || known.GetDraining() && (!fresh || node.Role == roleStore)
@@ -79,120 +108,116 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	node.Lost, node.Draining = false, draining
 	node.Stall, node.Excluded = known.GetStall(), known.GetExcluded()
 	if !node.EqualVT(known) {
-		l.reconfigure(&pb.Reconfigured{SetNode: node})
+		nm.reconfigure(&pb.Reconfigured{SetNode: node})
 		if node.Role == roleStore {
-			l.placeFirstShards()
+			nm.placeFirstShards()
 		}
 	}
-	m := l.members[node.Name]
-	l.countCPU(m, beat)
-	l.pins.hear(node.Incarnation, beat.PinnedVersion, l.clock)
-	l.countWork(beat.Demands)
+	m := nm.members[node.Name]
+	nm.countCPU(m, beat)
+	nm.pins.hear(node.Incarnation, beat.PinnedVersion, nm.clock)
+	nm.countWork(beat.Demands)
 	wasLow := m.heartbeat.GetDiskLow()
 	// A worker that is stuck gets no more time on its lease, so that its runs start again on one that is not.
 	if !beat.Stuck || m.heartbeat == nil || !node.Excluded {
-		m.heard = l.clock
+		m.heard = nm.clock
 	}
 	if m.heardAtIndex, m.heartbeat = s.index, beat; beat.DiskLow != wasLow {
-		l.diskLow = l.findLowDisks()
+		nm.diskLow = nm.findLowDisks()
 	}
 	response := &pb.Response{KnowsUse: m.knowsUse, Stall: node.Stall}
 	if node.Role == roleGateway {
-		response.Use = l.recentUse()
+		response.Use = nm.recentUse()
 	}
 	if beat.ConfigEpoch < s.config.Epoch {
-		response.Config = l.configFor(node.Role)
+		response.Config = nm.configFor(node.Role)
 	}
 	return response
 }
 
-func (l *Leader) reconfigure(change *pb.Reconfigured) {
-	l.log(&pb.Record{Kind: &pb.Record_Reconfigured{Reconfigured: change}})
-}
-
 // configFor leaves out the workers, of whom there may be a thousand, for all but gateways.
-func (l *Leader) configFor(role string) *pb.Config {
-	config := l.state.config
+func (nm *nodeManager) configFor(role string) *pb.Config {
+	config := nm.state.config
 	if role == roleGateway {
 		return config
 	}
-	if l.shortConfig.GetEpoch() != config.Epoch {
-		l.shortConfig = shallowCopy(config)
-		l.shortConfig.JoinKeys = nil
-		l.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool {
+	if nm.shortConfig.GetEpoch() != config.Epoch {
+		nm.shortConfig = shallowCopy(config)
+		nm.shortConfig.JoinKeys = nil
+		nm.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool {
 			if n.Role == roleWorker && !n.Lost {
-				l.shortConfig.OmittedWorkers++
+				nm.shortConfig.OmittedWorkers++
 			}
 			return n.Role == roleWorker
 		})
 	}
-	return l.shortConfig
+	return nm.shortConfig
 }
 
 // expireLeases loses at least one node whose lease has run out, and leaves to the next batch those that would make this one long.
 // A node and its runs are lost in one batch, so a new leader finds either both lost or neither.
-func (l *Leader) expireLeases() {
-	nodes := l.state.config.Nodes
+func (nm *nodeManager) expireLeases() {
+	nodes := nm.state.config.Nodes
 	gateways, heard, lost := 0, 0, 0
-	l.leasesDue = false
+	nm.leasesDue = false
 	for _, node := range nodes {
 		if node.Role == roleGateway {
 			gateways++
-			if l.clock-l.members[node.Name].heard < gatewaySilence {
+			if nm.clock-nm.members[node.Name].heard < gatewaySilence {
 				heard++
 			}
 		}
 	}
 	for _, node := range nodes {
-		m, lease := l.members[node.Name], runLease
+		m, lease := nm.members[node.Name], runLease
 		switch {
 		case node.Role == roleWorker && gateways > 0 && heard == 0:
-			m.heard = l.clock
+			m.heard = nm.clock
 		case node.Role == roleStore || node.Role == roleSequencer:
 			lease = otherLease
 		}
-		if node.Lost && node.Joined && l.clock-m.heard > forgetAfter {
-			l.forget(&pb.Reconfigured{ForgetNode: node.Name})
+		if node.Lost && node.Joined && nm.clock-m.heard > forgetAfter {
+			nm.forget(&pb.Reconfigured{ForgetNode: node.Name})
 		}
-		if node.Lost || l.clock-m.heard <= lease {
+		if node.Lost || nm.clock-m.heard <= lease {
 			continue
 		}
-		if lost > 0 && l.draft.work >= flushWork {
-			l.leasesDue = true
+		if lost > 0 && nm.draft.work >= flushWork {
+			nm.leasesDue = true
 			return
 		}
-		l.loseRunsOf(node, "stopped answering")
+		nm.loseRunsOf(node, "stopped answering")
 		next := node.CloneVT()
 		next.Lost = true
-		l.reconfigure(&pb.Reconfigured{SetNode: next})
+		nm.reconfigure(&pb.Reconfigured{SetNode: next})
 		lost++
 	}
 }
 
 // loseRunsOf reports whether the node had runs, and if so counts a crash against it.
-func (l *Leader) loseRunsOf(node *pb.Node, what string) bool {
+func (nm *nodeManager) loseRunsOf(node *pb.Node, what string) bool {
 	if node.GetRole() != roleWorker && node.GetRole() != roleGateway {
 		return false
 	}
-	runs := l.state.runs.on(node.Name)
+	runs := nm.state.runs.on(node.Name)
 	for _, r := range runs {
-		l.loseWorker(r, what)
+		nm.loseWorker(r, what)
 	}
-	l.draft.work += uint64(callWork*len(runs) + l.state.runs.count/runsPerWork)
+	nm.draft.work += uint64(callWork*len(runs) + nm.state.runs.count/runsPerWork)
 	if len(runs) > 0 {
-		l.health.monitor.Crashed(node.Name)
+		nm.health.monitor.Crashed(node.Name)
 	}
 	return len(runs) > 0
 }
 
 // countCPU adds what a worker has used since its last heartbeat, or since it started.
-func (l *Leader) countCPU(m *member, beat *pb.Heartbeat) {
+func (nm *nodeManager) countCPU(m *member, beat *pb.Heartbeat) {
 	m.knowsUse = m.knowsUse || beat.WholeUse
 	if len(beat.Use) > 0 {
-		m.cpuUs = append(m.cpuUs, make([]uint64, len(l.state.tenants)-len(m.cpuUs))...)
+		m.cpuUs = append(m.cpuUs, make([]uint64, len(nm.state.tenants)-len(m.cpuUs))...)
 	}
 	for _, use := range beat.Use {
-		t := l.state.tenants[use.GetTenant()]
+		t := nm.state.tenants[use.GetTenant()]
 		if t != nil && use.GetCpuUs() > m.cpuUs[t.number] {
 			t.cpuUs += use.CpuUs - m.cpuUs[t.number]
 			m.cpuUs[t.number] = use.CpuUs
@@ -201,19 +226,19 @@ func (l *Leader) countCPU(m *member, beat *pb.Heartbeat) {
 }
 
 // findLowDisks says why the cluster cannot take more data, if it cannot. A minority of full disks stops nothing.
-func (l *Leader) findLowDisks() string {
+func (nm *nodeManager) findLowDisks() string {
 	var sequencers []string
-	for _, node := range l.state.config.Nodes {
+	for _, node := range nm.state.config.Nodes {
 		if node.Role == roleSequencer {
 			sequencers = append(sequencers, node.Name)
 		}
 	}
 	groups := [][]string{sequencers}
-	for _, shard := range l.state.config.Shards {
+	for _, shard := range nm.state.config.Shards {
 		groups = append(groups, shard.Replicas)
 	}
 	for _, group := range groups {
-		if low := l.lowMajority(group); len(low) > 0 {
+		if low := nm.lowMajority(group); len(low) > 0 {
 			return fmt.Sprintf("the disks of %v are nearly full: free space, or add stores", low)
 		}
 	}

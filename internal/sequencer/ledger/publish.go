@@ -33,29 +33,29 @@ func importKeys(chunks []*pb.ChunkSummary) (count int) {
 
 // preparesImport reports whether a call is to publish more than fits a step. If so it has taken one, and the call
 // will be decided again. An import with no other run live keeps nobody waiting.
-func (l *Leader) preparesImport(r *run, c *call) bool {
-	s := l.state
+func (cv *commitValidator) preparesImport(r *run, c *call) bool {
+	s := cv.state
 	if c.commit == nil || len(r.chunks) == 0 {
 		return false
 	}
 	if r.publication == nil {
-		if s.runs.count == 1 || importKeys(r.chunks) <= l.options.ImportStep {
+		if s.runs.count == 1 || importKeys(r.chunks) <= cv.options.ImportStep {
 			return false
 		}
-		r.publication = &publication{reads: s.changed.watch(), changes: &keySet{}, step: l.options.ImportStep}
+		r.publication = &publication{reads: s.changed.watch(), changes: &keySet{}, step: cv.options.ImportStep}
 	}
-	work := s.prepareChunks(r, l.options.ImportStep)
+	work := s.prepareChunks(r, cv.options.ImportStep)
 	if work == 0 {
 		return false
 	}
-	l.draft.work = max(l.draft.work, flushWork) // one step to a batch
+	cv.draft.work = max(cv.draft.work, flushWork) // one step to a batch
 	if c.due == 0 {
-		c.due = l.clock + holdCalls
+		c.due = cv.clock + holdCalls
 	}
-	if l.clock >= c.due {
-		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
+	if cv.clock >= c.due {
+		cv.answer(c, &pb.Response{Status: pb.Response_WAITING})
 	} else {
-		l.enqueue(Call{c, place{lane: c.request.Tenant, work: uint64(work)}})
+		cv.enqueue(Call{c, place{lane: c.request.Tenant, work: uint64(work)}})
 	}
 	return true
 }

@@ -29,50 +29,50 @@ func (r *run) lostAttempts() uint32 {
 }
 
 // loseWorker ends a run's attempt, and the run too if it may not start again.
-func (l *Leader) loseWorker(r *run, what string) {
+func (rm *runManager) loseWorker(r *run, what string) {
 	if !r.mayRestart() {
-		l.killLost(r, what)
+		rm.killLost(r, what)
 		return
 	}
-	l.stopWaiting(r, &pb.Response{Status: pb.Response_FENCED})
+	rm.scheduler.stopWaiting(r, &pb.Response{Status: pb.Response_FENCED})
 	r.setLosing(false)
-	l.log(&pb.Record{Kind: &pb.Record_Orphaned{Orphaned: &pb.Orphaned{Serial: r.Serial}}})
+	rm.log(&pb.Record{Kind: &pb.Record_Orphaned{Orphaned: &pb.Orphaned{Serial: r.Serial}}})
 	for _, c := range r.watchers {
 		if c.request.GetAwaitLoss() != nil {
-			l.answer(c, &pb.Response{LostWorker: r.Node})
+			rm.answer(c, &pb.Response{LostWorker: r.Node})
 		}
 	}
 }
 
-func (l *Leader) killLost(r *run, what string) {
-	l.killRun(r, api.ReasonWorkerLost, fmt.Sprintf("%s %s. Nothing that the run did was kept: start it again under a new id.", r.Node, what))
+func (rm *runManager) killLost(r *run, what string) {
+	rm.killRun(r, api.ReasonWorkerLost, fmt.Sprintf("%s %s. Nothing that the run did was kept: start it again under a new id.", r.Node, what))
 }
 
-func (l *Leader) awaitLoss(c *call, await *pb.AwaitLoss) {
-	switch r := l.state.runs.byID(await.GetRun()); {
+func (rm *runManager) awaitLoss(c *call, await *pb.AwaitLoss) {
+	switch r := rm.state.runs.byID(await.GetRun()); {
 	case r == nil:
-		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
+		rm.answer(c, &pb.Response{Status: pb.Response_ENDED})
 	case r.Digest != await.Digest || !r.mayRestart():
-		l.answer(c, &pb.Response{Status: pb.Response_DUPLICATE})
+		rm.answer(c, &pb.Response{Status: pb.Response_DUPLICATE})
 	case r.orphaned:
-		l.noteOffer(r)
-		l.answer(c, &pb.Response{LostWorker: r.Node})
+		rm.noteOffer(r)
+		rm.answer(c, &pb.Response{LostWorker: r.Node})
 	default:
-		l.watch(r, c)
+		rm.watch(r, c)
 	}
 }
 
 // restart gives an orphan to another worker. It was admitted once, so no quota stands in its way.
-func (l *Leader) restart(r *run, c *call) *pb.Response {
+func (rm *runManager) restart(r *run, c *call) *pb.Response {
 	accept := c.request.GetAccept()
-	if denial := cmp.Or(l.checkLease(c), l.refusals.doubt(accept)); denial != nil {
+	if denial := cmp.Or(rm.checkLease(c), rm.refusals.doubt(accept)); denial != nil {
 		return denial
 	}
 	accepted := r.CloneVT()
-	accepted.Serial, accepted.Node, accepted.Incarnation, accepted.Nonce = l.state.runs.nextSerial, accept.Node, accept.Incarnation, accept.Nonce
+	accepted.Serial, accepted.Node, accepted.Incarnation, accepted.Nonce = rm.state.runs.nextSerial, accept.Node, accept.Incarnation, accept.Nonce
 	accepted.LostAttempt, accepted.LostWorker = r.attempt(), r.Node
-	l.log(&pb.Record{Kind: &pb.Record_Restarted{Restarted: &pb.Restarted{Serial: r.Serial, Accepted: accepted}}})
-	return l.started(l.state.runs.logged(accepted.Serial))
+	rm.log(&pb.Record{Kind: &pb.Record_Restarted{Restarted: &pb.Restarted{Serial: r.Serial, Accepted: accepted}}})
+	return rm.scheduler.started(rm.state.runs.logged(accepted.Serial))
 }
 
 // applyOrphaned loses the attempt under way, or else the one that the run was waiting to begin.

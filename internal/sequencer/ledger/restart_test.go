@@ -107,7 +107,7 @@ func TestAnOrphanEndsByAKillOrInTime(t *testing.T) {
 	late.is(pb.Response_ENDED)
 	same(t, c.reason("killed"), api.ReasonKill)
 
-	c.pass(restartPatience - 2*time.Second)
+	c.pass(restartTimeout - 2*time.Second)
 	same(t, c.reason("forsaken"), "")
 	c.pass(4 * time.Second)
 	same(t, c.reason("forsaken"), api.ReasonWorkerLost)
@@ -139,7 +139,7 @@ func TestAnOrphanWaitsForRoomWhileItIsOfferedToWorkers(t *testing.T) {
 
 	c.startRestartable("no worker", 0)
 	c.stop("w")
-	offer(runLease+restartPatience+5*time.Second, "no worker")
+	offer(runLease+restartTimeout+5*time.Second, "no worker")
 	same(t, c.reason("no worker"), api.ReasonWorkerLost)
 }
 

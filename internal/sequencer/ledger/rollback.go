@@ -31,45 +31,45 @@ func newRollback(config *pb.Config) rollback {
 }
 
 // hearStore takes a store's heartbeat, whether or not that will be accepted.
-func (l *Leader) hearStore(beat *pb.Heartbeat) {
-	b, name := &l.rollback, beat.Node.Name
+func (nm *nodeManager) hearStore(beat *pb.Heartbeat) {
+	b, name := &nm.rollback, beat.Node.Name
 	delete(b.ahead, name)
 	for _, shard := range beat.Shards {
-		if shard.GetAppliedVersion() > max(l.state.head, b.ahead[name]) {
+		if shard.GetAppliedVersion() > max(nm.state.head, b.ahead[name]) {
 			b.ahead[name] = shard.AppliedVersion
 		}
 	}
 	if b.ahead[name] > 0 {
-		beat.Ready, beat.Note = false, l.wentBack()
+		beat.Ready, beat.Note = false, nm.wentBack()
 	}
 	if len(beat.Shards) == 0 { // it may have yet to open its disk
 		return
 	}
 	for _, c := range b.held {
-		l.enqueue(Call{c, place{lane: c.request.Tenant, work: 1}}) // it has paid already
+		nm.enqueue(Call{c, place{lane: c.request.Tenant, work: 1}}) // it has paid already
 	}
 	b.unheard, b.held = false, nil
 }
 
 // wentBack says why the log cannot be added to, or returns "".
-func (l *Leader) wentBack() string {
-	if len(l.rollback.ahead) == 0 {
+func (nm *nodeManager) wentBack() string {
+	if len(nm.rollback.ahead) == 0 {
 		return ""
 	}
-	store := slices.Min(slices.Collect(maps.Keys(l.rollback.ahead)))
+	store := slices.Min(slices.Collect(maps.Keys(nm.rollback.ahead)))
 	return fmt.Sprintf("the sequencers' log ends at version %d, and %s has version %d: put their newest disks back, or restore a backup to a new cluster",
-		l.state.head, store, l.rollback.ahead[store])
+		nm.state.head, store, nm.rollback.ahead[store])
 }
 
 // keptFromLog holds or refuses a call that would start a run or commit, while the log is in doubt.
-func (l *Leader) keptFromLog(c *call) bool {
-	switch b := &l.rollback; {
+func (nm *nodeManager) keptFromLog(c *call) bool {
+	switch b := &nm.rollback; {
 	case !b.unheard && len(b.ahead) == 0, c.request.GetAccept() == nil && c.request.GetSubmit() == nil:
 		return false
 	case b.unheard:
 		b.held = append(b.held, c)
 	default:
-		l.answer(c, &pb.Response{Status: pb.Response_INVALID, Error: l.wentBack()})
+		nm.answer(c, &pb.Response{Status: pb.Response_INVALID, Error: nm.wentBack()})
 	}
 	return true
 }

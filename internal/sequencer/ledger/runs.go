@@ -25,7 +25,7 @@ const (
 	aborted            // its attempt lost, and the next has not begun
 	queued             // in line for a reservation
 	suspended          // out of line until its tenant may go on
-	held               // its commit is in its tenant's stock
+	held               // its commit is in its tenant's buffer
 )
 
 // A run is one that has no receipt yet.
@@ -55,7 +55,7 @@ type run struct {
 	// Only a leader sets the rest.
 	level     reservation.Level // the least at which its next attempt reserves
 	length    time.Duration     // of its first attempt, if that lost
-	advance   advance           // that its attempt was rationed
+	advance   advance           // that its attempt took from the buckets
 	tolerated bool              // its tenant has counted it as held up by a flood
 	finished  bool              // an attempt has run to its end
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.

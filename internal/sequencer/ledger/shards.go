@@ -14,15 +14,15 @@ type move struct {
 }
 
 // stores describes every store for package placement.
-func (l *Leader) stores() (stores []placement.Store) {
-	for _, node := range l.state.config.Nodes {
+func (nm *nodeManager) stores() (stores []placement.Store) {
+	for _, node := range nm.state.config.Nodes {
 		if node.Role != roleStore {
 			continue
 		}
-		verdict := l.health.verdicts[node.Name]
+		verdict := nm.health.verdicts[node.Name]
 		store := placement.Store{
 			Name: node.Name, Machine: pb.Machine(node.Address), Zone: node.Zone,
-			Draining: node.Draining, DiskLow: l.isLow(node.Name), Excluded: node.Excluded, Suspect: verdict.Suspect,
+			Draining: node.Draining, DiskLow: nm.isLow(node.Name), Excluded: node.Excluded, Suspect: verdict.Suspect,
 		}
 		switch {
 		case verdict.Failed:
@@ -35,34 +35,34 @@ func (l *Leader) stores() (stores []placement.Store) {
 	return stores
 }
 
-func (l *Leader) placeFirstShards() {
-	current := l.state.config.Shards
-	if len(current) == 0 || len(current[0].Replicas) > 0 || l.wentBack() != "" {
+func (nm *nodeManager) placeFirstShards() {
+	current := nm.state.config.Shards
+	if len(current) == 0 || len(current[0].Replicas) > 0 || nm.wentBack() != "" {
 		return
 	}
-	if stores := l.stores(); len(stores) >= max(1, l.options.Stores) {
-		l.reconfigure(&pb.Reconfigured{Shards: placement.First(len(current), stores)})
+	if stores := nm.stores(); len(stores) >= max(1, nm.options.Stores) {
+		nm.reconfigure(&pb.Reconfigured{Shards: placement.First(len(current), stores)})
 	}
 }
 
 // noteMoves records where each step that was logged since the last call ends.
-func (l *Leader) noteMoves() {
-	config := l.state.config
+func (nm *nodeManager) noteMoves() {
+	config := nm.state.config
 	for i, shard := range config.Shards {
-		if l.moves[i].shard != shard {
-			l.moves[i] = move{shard, l.state.index, config.Epoch}
+		if nm.moves[i].shard != shard {
+			nm.moves[i] = move{shard, nm.state.index, config.Epoch}
 		}
 	}
 }
 
-func (l *Leader) tendShards() {
-	if l.wentBack() != "" {
+func (nm *nodeManager) tendShards() {
+	if nm.wentBack() != "" {
 		return
 	}
-	config := l.state.config
-	shards := placement.Next(config.Shards, l.stores(), l.caughtUp)
+	config := nm.state.config
+	shards := placement.Next(config.Shards, nm.stores(), nm.caughtUp)
 	if !slices.Equal(shards, config.Shards) {
-		l.reconfigure(&pb.Reconfigured{Shards: shards})
+		nm.reconfigure(&pb.Reconfigured{Shards: shards})
 	}
 }
 
@@ -70,15 +70,15 @@ func (l *Leader) tendShards() {
 //
 // A store deletes a shard some time after it hears that the shard has left. If the shard is given back meanwhile, the
 // store's progress is that of a copy about to go. So progress counts only once the store has acted on the move.
-func (l *Leader) caughtUp(shard int, store string) bool {
-	step := l.moves[shard]
-	acted := l.members[store].heartbeat.GetShardsEpoch() >= step.epoch
-	return acted && l.progress(store, shard).GetDurableIndex() >= step.index
+func (nm *nodeManager) caughtUp(shard int, store string) bool {
+	step := nm.moves[shard]
+	acted := nm.members[store].heartbeat.GetShardsEpoch() >= step.epoch
+	return acted && nm.progress(store, shard).GetDurableIndex() >= step.index
 }
 
 // progress returns what a store last said of a shard, or nil.
-func (l *Leader) progress(store string, shard int) *pb.ShardProgress {
-	if m := l.members[store]; m != nil {
+func (nm *nodeManager) progress(store string, shard int) *pb.ShardProgress {
+	if m := nm.members[store]; m != nil {
 		for _, progress := range m.heartbeat.GetShards() {
 			if int(progress.GetShard()) == shard {
 				return progress
@@ -88,21 +88,21 @@ func (l *Leader) progress(store string, shard int) *pb.ShardProgress {
 	return nil
 }
 
-func (l *Leader) isLow(name string) bool { return l.members[name].heartbeat.GetDiskLow() }
+func (nm *nodeManager) isLow(name string) bool { return nm.members[name].heartbeat.GetDiskLow() }
 
-// cramped reports whether a sequencer's disk is low.
-func (l *Leader) cramped() bool {
-	return slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool { return node.Role == roleSequencer && l.isLow(node.Name) })
+// logDiskLow reports whether a sequencer's disk is low.
+func (nm *nodeManager) logDiskLow() bool {
+	return slices.ContainsFunc(nm.state.config.Nodes, func(node *pb.Node) bool { return node.Role == roleSequencer && nm.isLow(node.Name) })
 }
 
 // lowMajority returns the members of a group whose disks are low, unless a majority has room. One that is down has none.
-func (l *Leader) lowMajority(group []string) []string {
-	low := slices.DeleteFunc(slices.Clone(group), func(name string) bool { return !l.isLow(name) })
+func (nm *nodeManager) lowMajority(group []string) []string {
+	low := slices.DeleteFunc(slices.Clone(group), func(name string) bool { return !nm.isLow(name) })
 	if len(low) == 0 {
 		return nil
 	}
 	roomy := slices.DeleteFunc(slices.Clone(group), func(name string) bool {
-		return l.isLow(name) || slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool { return node.Name == name && node.Lost })
+		return nm.isLow(name) || slices.ContainsFunc(nm.state.config.Nodes, func(node *pb.Node) bool { return node.Name == name && node.Lost })
 	})
 	if len(roomy) > len(group)/2 {
 		return nil
@@ -114,12 +114,12 @@ func (l *Leader) lowMajority(group []string) []string {
 // another replica has grace. One that is copying has it for as long as that takes, or it might never finish.
 func (l *Leader) trimmable() uint64 {
 	index, forLost, forLaggard := l.state.index, l.indexAgo(lostGrace), l.indexAgo(laggardGrace)
-	cramped := l.cramped()
+	logDiskLow := l.nodes.logDiskLow()
 	for i, shard := range l.state.config.Shards {
 		var indexes []uint64
 		for _, name := range slices.Concat(shard.Replicas, shard.Joining) {
-			progress, grace := l.progress(name, i), forLaggard
-			if cramped || l.state.nodes[name].Lost {
+			progress, grace := l.nodes.progress(name, i), forLaggard
+			if logDiskLow || l.state.nodes[name].Lost {
 				grace = forLost
 			} else if copied := progress.GetCopiedIndex(); copied > 0 {
 				grace = copied

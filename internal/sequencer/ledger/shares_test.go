@@ -10,7 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
-func TestABurstAfterAStallDoesNotHideASquatter(t *testing.T) {
+func TestABurstAfterAStallDoesNotHideAnIdleHolder(t *testing.T) {
 	const perSecond, stalled = 30, 15
 	for name, interrupt := range map[string]func(*cluster){"a new leader": (*cluster).failOver, "the same leader": func(*cluster) {}} {
 		t.Run(name, func(t *testing.T) {
@@ -47,7 +47,7 @@ func TestABurstAfterAStallDoesNotHideASquatter(t *testing.T) {
 			// The worst window is the one that ends now.
 			asked := map[bool]int{true: (stalled+4)*perSecond + parked, false: 10 * perSecond}[4*perSecond+parked < 10*perSecond]
 			if 5*parked >= asked {
-				t.Errorf("the squatter held back %d of the %d commits of a window", parked, asked)
+				t.Errorf("the idle holder held back %d of the %d commits of a window", parked, asked)
 			}
 		})
 	}
@@ -69,7 +69,7 @@ func TestANewLeaderSoonJudgesWhatWasParkedBeforeIt(t *testing.T) {
 	same(t, c.reason("hog"), api.ReasonFairness)
 }
 
-func TestLeadersThatFallOneAfterAnotherDoNotSpareASquatter(t *testing.T) {
+func TestLeadersThatFallOneAfterAnotherDoNotSpareAnIdleHolder(t *testing.T) {
 	for parked, want := range map[int]string{2 * fewestWaiting: api.ReasonFairness, fewestWaiting - 1: ""} {
 		c := newCluster(t, Options{})
 		c.setTenant(&api.Tenant{Name: "hog"})

@@ -32,36 +32,37 @@ type moment struct {
 
 func (l *Leader) runTimers() {
 	l.timersDue = l.clock + timerPeriod
-	l.answerOverdue()
+	l.runs.held = l.sendBack(l.runs.held, heldCalls)
+	l.scheduler.inLine = l.sendBack(l.scheduler.inLine, askAgainAtOnce)
 	l.intake.expire()
 	l.state.reservations.Tick(l.clock)
-	l.parking.Tick(l.clock, l.slowCommits())
-	l.balanceShares()
-	l.expireLeases()
+	l.scheduler.parking.Tick(l.clock, l.scheduler.slowCommits())
+	l.scheduler.balanceShares()
+	l.nodes.expireLeases()
 	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {
-		l.swept, l.use, l.draft.slabs = l.clock, nil, slabs{}
-		l.logMarks(l.sweepRuns(elapsed))
-		l.offers.forgetOld(l.clock)
-		l.noteMoves()
-		l.judgeHealth(elapsed)
-		l.tendShards()
-		l.diskLow = l.findLowDisks()
-		l.measureLag(elapsed)
+		l.swept, l.nodes.use, l.draft.slabs = l.clock, nil, slabs{}
+		l.logMarks(l.runs.sweepRuns(elapsed))
+		l.runs.offers.forgetOld(l.clock)
+		l.nodes.noteMoves()
+		l.nodes.judgeHealth(elapsed)
+		l.nodes.tendShards()
+		l.nodes.diskLow = l.nodes.findLowDisks()
+		l.nodes.measureLag(elapsed)
 	}
 }
 
 // sweepRuns ends the runs that their workers have failed to end, and returns the oldest fork of the
 // rest, and of those that hold keys.
-func (l *Leader) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64) {
-	oldest, oldestHolding = l.state.head, l.state.head
-	for r := range l.state.runs.all() {
+func (rm *runManager) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64) {
+	oldest, oldestHolding = rm.state.head, rm.state.head
+	for r := range rm.state.runs.all() {
 		if r.wait == nil {
 			r.age += elapsed
 		}
-		if l.expireOrphan(r) {
+		if rm.expireOrphan(r) {
 			continue
 		}
-		if r.age > holderSlack && l.expireAttempt(r) {
+		if r.age > holderSlack && rm.expireAttempt(r) {
 			continue
 		}
 		// A run that waits to start afresh will get a new fork, however long the line is.
@@ -76,7 +77,7 @@ func (l *Leader) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64)
 }
 
 // expireAttempt reports whether it killed a run that is far past its time limit.
-func (l *Leader) expireAttempt(r *run) bool {
+func (rm *runManager) expireAttempt(r *run) bool {
 	limit, slack := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.DefaultTimeout), backstopSlack
 	if r.owner.Count() > 0 {
 		slack = holderSlack
@@ -84,7 +85,7 @@ func (l *Leader) expireAttempt(r *run) bool {
 	if r.age <= limit+slack {
 		return false
 	}
-	l.killRun(r, api.ReasonTimeLimit, fmt.Sprintf("It had not ended %v after its time limit of %v.", slack, limit))
+	rm.killRun(r, api.ReasonTimeLimit, fmt.Sprintf("It had not ended %v after its time limit of %v.", slack, limit))
 	return true
 }
 
@@ -101,7 +102,7 @@ func (l *Leader) logMarks(oldest, oldestHolding uint64) {
 	l.advanceHorizon(marks, oldest)
 	// Marks make log entries too. They follow only those with data, or an idle log would never stop growing.
 	// But a snapshot may lie after the last of those, and a disk that is low lets no data in until that has replaced the log.
-	if marks.DurableIndex < s.dataIndex || l.cramped() {
+	if marks.DurableIndex < s.dataIndex || l.nodes.logDiskLow() {
 		marks.DurableIndex = max(marks.DurableIndex, l.trimmable())
 	}
 	if s.changed.remembered() > l.options.RememberedKeys {

@@ -27,7 +27,7 @@ func TestHeartbeatsCarryOnlyTheCPUThatChanged(t *testing.T) {
 	beat(false)
 	beat(false, &pb.TenantUse{Tenant: api.DefaultTenant, CpuUs: 130})
 	beat(false, &pb.TenantUse{Tenant: api.DefaultTenant, CpuUs: 130})
-	if last := beat(false); !last.KnowsUse || leader.recentUse()[0].CpuUs != 130 {
+	if last := beat(false); !last.KnowsUse || leader.nodes.recentUse()[0].CpuUs != 130 {
 		t.Errorf("after totals of 100 and 130, it answers %v", last)
 	}
 }

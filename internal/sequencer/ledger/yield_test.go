@@ -73,7 +73,7 @@ func TestWaitersToReserveAreGuarded(t *testing.T) {
 			}
 		}
 		if c.reason("holder") == "" {
-			t.Errorf("reserving=%v: pressed=%v, the holder lives after 120 s; the victim landed %d and has %d waiting", reserving, c.leader.state.tenants["default"].pressed, c.follower.tenants["default"].commits, len(c.leader.waiting))
+			t.Errorf("reserving=%v: contended=%v, the holder lives after 120 s; the victim landed %d and has %d waiting", reserving, c.leader.state.tenants["default"].contended, c.follower.tenants["default"].commits, len(c.leader.scheduler.waiting))
 		}
 	}
 }
@@ -180,8 +180,8 @@ func (a *agent) loseToFlood(alsoRead ...string) *answer {
 	return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}})
 }
 
-// outrunByFlood has many of a tenant's runs lose twice to the flood.
-func (c *cluster) outrunByFlood(t *testing.T, tenant string) {
+// loseToFlood has many of a tenant's runs lose twice to the flood.
+func (c *cluster) loseToFlood(t *testing.T, tenant string) {
 	for i := range 200 {
 		a := c.startAs(tenant, fmt.Sprint(tenant, i))
 		for range 2 {
@@ -194,18 +194,18 @@ func (c *cluster) outrunByFlood(t *testing.T, tenant string) {
 func TestATenantThatKeepsLosingToAnotherReservesAtOnce(t *testing.T) {
 	c := flooded(t)
 	for tenant, reserves := range map[string]bool{api.DefaultTenant: true, "flood": false} {
-		c.outrunByFlood(t, tenant)
+		c.loseToFlood(t, tenant)
 		next := c.startAs(tenant, tenant+"next")
 		same(t, next.began(next.loseToFlood()).start.Reserving, reserves)
 	}
 }
 
-func TestAnOutrunTenantStaysOutOfABatchThatIsSlowerThanItsRuns(t *testing.T) {
+func TestALosingTenantStaysOutOfABatchThatIsSlowerThanItsRuns(t *testing.T) {
 	c := flooded(t)
 	c.start("reader").holding(files("hot"), nil)
 	c.start("writer").submit(nil, create("hot")).waits()
 	c.start("opens").retry("", files("hot"), nil).waits()
-	c.outrunByFlood(t, api.DefaultTenant)
+	c.loseToFlood(t, api.DefaultTenant)
 
 	elsewhere, there := c.start("elsewhere"), c.start("there")
 	same(t, elsewhere.began(elsewhere.loseToFlood()).start.Reserving, true)

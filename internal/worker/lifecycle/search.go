@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A first lull is this long, and each that runs out is followed by one twice as long.
-	firstLull = 50 * time.Millisecond
+	// A first pause is this long, and each that runs out is followed by one twice as long.
+	firstPause = 50 * time.Millisecond
 	// After this many, the attempt counts as lost. The sixth needs none, since it holds its scope.
-	mostLulls = 8
-	// A lull is asked for once a round of following is this quick, or after this many rounds: it must be short.
+	mostPauses = 8
+	// A pause is asked for once a round of following is this quick, or after this many rounds: it must be short.
 	quickRound, slowRounds = 25 * time.Millisecond, 4
 )
 
@@ -36,15 +36,15 @@ func (r *Run) searchSource() search.Source {
 // submitSearches sends a submission, and follows its searches to the head for as long as the leader asks.
 func (s *session) submitSearches(submit *pb.Submit, send func() (*pb.Response, error)) (*pb.Response, error) {
 	submit.Commit.Searches, submit.Searched = s.branch.Searches()
-	for round, lulls := 1, 0; ; round++ {
+	for round, pauses := 1, 0; ; round++ {
 		response, err := send()
 		if response.GetStatus() != pb.Response_SEARCH_AGAIN {
 			return response, err
 		}
-		if response.Lull {
-			lulls++
+		if response.Pause {
+			pauses++
 		}
-		if lulls > mostLulls {
+		if pauses > mostPauses {
 			return nil, s.branch.SearchConflict()
 		}
 		start := s.host.Clock.Now()
@@ -54,7 +54,7 @@ func (s *session) submitSearches(submit *pb.Submit, send func() (*pb.Response, e
 		submit.Commit.Searches, _ = s.branch.Searches()
 		submit.Searched.Version = response.Head
 		if round >= slowRounds || s.host.Clock.Now().Sub(start) < quickRound {
-			submit.Searched.LullMs = uint32(firstLull.Milliseconds()) << lulls
+			submit.Searched.PauseMs = uint32(firstPause.Milliseconds()) << pauses
 		}
 	}
 }

@@ -113,7 +113,7 @@ type Searched struct {
 	// No result can change unless one of these does.
 	Scope []uint64 `protobuf:"fixed64,2,rep,packed,name=scope,proto3" json:"scope,omitempty"`
 	// If one has, asks that commits leave them alone for this long, so that the worker can catch up.
-	LullMs        uint32 `protobuf:"varint,3,opt,name=lull_ms,json=lullMs,proto3" json:"lull_ms,omitempty"`
+	PauseMs       uint32 `protobuf:"varint,3,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,9 +162,9 @@ func (x *Searched) GetScope() []uint64 {
 	return nil
 }
 
-func (x *Searched) GetLullMs() uint32 {
+func (x *Searched) GetPauseMs() uint32 {
 	if x != nil {
-		return x.LullMs
+		return x.PauseMs
 	}
 	return 0
 }
@@ -236,11 +236,11 @@ const file_branchyard_cluster_search_proto_rawDesc = "" +
 	"\n" +
 	"IgnoreFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"S\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"U\n" +
 	"\bSearched\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05scope\x18\x02 \x03(\x06R\x05scope\x12\x17\n" +
-	"\alull_ms\x18\x03 \x01(\rR\x06lullMsB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
+	"\x05scope\x18\x02 \x03(\x06R\x05scope\x12\x19\n" +
+	"\bpause_ms\x18\x03 \x01(\rR\apauseMsB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_search_proto_rawDescOnce sync.Once

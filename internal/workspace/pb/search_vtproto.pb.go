@@ -92,7 +92,7 @@ func (m *Searched) CloneVT() *Searched {
 	}
 	r := new(Searched)
 	r.Version = m.Version
-	r.LullMs = m.LullMs
+	r.PauseMs = m.PauseMs
 	if rhs := m.Scope; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -206,7 +206,7 @@ func (this *Searched) EqualVT(that *Searched) bool {
 			return false
 		}
 	}
-	if this.LullMs != that.LullMs {
+	if this.PauseMs != that.PauseMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -376,8 +376,8 @@ func (m *Searched) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LullMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LullMs))
+	if m.PauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseMs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -463,8 +463,8 @@ func (m *Searched) SizeVT() (n int) {
 	if len(m.Scope) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Scope)*8)) + len(m.Scope)*8
 	}
-	if m.LullMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LullMs))
+	if m.PauseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -892,9 +892,9 @@ func (m *Searched) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LullMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseMs", wireType)
 			}
-			m.LullMs = 0
+			m.PauseMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -904,7 +904,7 @@ func (m *Searched) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LullMs |= uint32(b&0x7F) << shift
+				m.PauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1354,9 +1354,9 @@ func (m *Searched) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LullMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseMs", wireType)
 			}
-			m.LullMs = 0
+			m.PauseMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1366,7 +1366,7 @@ func (m *Searched) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LullMs |= uint32(b&0x7F) << shift
+				m.PauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

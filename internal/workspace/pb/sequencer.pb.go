@@ -645,8 +645,8 @@ type Response struct {
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
 	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Changes   []*Changes `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
-	// With SEARCH_AGAIN: the lull that was asked for has begun.
-	Lull bool `protobuf:"varint,50,opt,name=lull,proto3" json:"lull,omitempty"`
+	// With SEARCH_AGAIN: the pause that was asked for has begun.
+	Pause bool `protobuf:"varint,50,opt,name=pause,proto3" json:"pause,omitempty"`
 	// Heartbeat, with FENCED: the incarnation that has the name.
 	Incarnation   uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -837,9 +837,9 @@ func (x *Response) GetChanges() []*Changes {
 	return nil
 }
 
-func (x *Response) GetLull() bool {
+func (x *Response) GetPause() bool {
 	if x != nil {
-		return x.Lull
+		return x.Pause
 	}
 	return false
 }
@@ -2879,7 +2879,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x8b\t\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x8d\t\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2906,8 +2906,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"lostWorker\x12\x18\n" +
 	"\ahorizon\x18\\ \x01(\x04R\ahorizon\x12\x1c\n" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
-	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x12\n" +
-	"\x04lull\x182 \x01(\bR\x04lull\x12 \n" +
+	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x14\n" +
+	"\x05pause\x182 \x01(\bR\x05pause\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xcd\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +

@@ -247,7 +247,7 @@ func (m *Response) CloneVT() *Response {
 	r.LostWorker = m.LostWorker
 	r.Horizon = m.Horizon
 	r.Challenge = m.Challenge
-	r.Lull = m.Lull
+	r.Pause = m.Pause
 	r.Incarnation = m.Incarnation
 	if rhs := m.Stale; rhs != nil {
 		tmpContainer := make([]*Stale, len(rhs))
@@ -1643,7 +1643,7 @@ func (this *Response) EqualVT(that *Response) bool {
 			}
 		}
 	}
-	if this.Lull != that.Lull {
+	if this.Pause != that.Pause {
 		return false
 	}
 	if this.Stall != that.Stall {
@@ -3282,9 +3282,9 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.Lull {
+	if m.Pause {
 		i--
-		if m.Lull {
+		if m.Pause {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5868,7 +5868,7 @@ func (m *Response) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Lull {
+	if m.Pause {
 		n += 3
 	}
 	l = len(m.Stall)
@@ -8325,7 +8325,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lull", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8342,7 +8342,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Lull = bool(v != 0)
+			m.Pause = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stall", wireType)
@@ -14806,7 +14806,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lull", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -14823,7 +14823,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Lull = bool(v != 0)
+			m.Pause = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stall", wireType)

@@ -28,7 +28,7 @@ const (
 	// A run is brief beside a holder that lasts this many times as long.
 	briefRatio = 64
 	// A key that so many have held without a gap may never be free. Its writers and readers start without waiting for each other.
-	longRelay = 64
+	longOverlap = 64
 	// carefulAfter is how many aborts make a holder wait for older writers before it reads.
 	carefulAfter = 3
 	// repairHold is how long a repair keeps others waiting, unless it is the last attempt before the token.
@@ -59,7 +59,7 @@ func (o *Owner) olderThan(other *Owner) bool {
 // respects reports whether a writer waits for a reader that holds one of its keys by age.
 func (t *Table) respects(writer *Owner, request Request, reader *Owner, l *lock) bool {
 	switch {
-	case request.Purpose == Start && l.relay >= longRelay:
+	case request.Purpose == Start && l.overlap >= longOverlap:
 		return false
 	case reader.lastBeforeToken():
 		return request.Purpose == Start || !writer.lastBeforeToken() || reader.olderThan(writer)
@@ -81,7 +81,7 @@ func (t *Table) comingWrite(o *Owner, request Request) obstacle {
 				return parked
 			}
 		}
-		if l.relay >= longRelay { // nearly every run would wait
+		if l.overlap >= longOverlap { // nearly every run would wait
 			return obstacle{}
 		}
 		return o.last(l.intents, key, aComingWrite, counts)

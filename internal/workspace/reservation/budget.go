@@ -67,10 +67,10 @@ func (b *Budget) Allows() bool { return b.parked+float64(b.parkedNow+1) <= parke
 func (b *Budget) Busy() bool { return parkedShare*b.commits >= 1 }
 
 // ProtectAfter returns when an attempt should hold its reads, or 0 for never, given the age of its run as it begins.
-// The budget goes to runs that can still be spared a long wait. One that has had it already must insist.
-func (b *Budget) ProtectAfter(age time.Duration, insists bool) time.Duration {
+// The budget goes to runs that can still be spared a long wait. One that has had it already must be exempt.
+func (b *Budget) ProtectAfter(age time.Duration, exempt bool) time.Duration {
 	switch left := time.Duration(b.slow) - age; {
-	case insists && b.Busy():
+	case exempt && b.Busy():
 		return soonest
 	case left <= 0 || !b.Allows():
 		return 0

@@ -65,7 +65,7 @@ type lock struct {
 	intents          []*Owner  // are going to change it, in order of ticket
 	line             []*Owner  // wait for its writers to let go, oldest first
 	batch            *batch    // of the readers that wait for it together
-	relay            int       // how many have held it shared since it last had no reader
+	overlap          int       // how many have held it shared since it last had no reader
 	oneReader        [1]*Owner // room for readers, of which most locks have one
 }
 
@@ -139,7 +139,7 @@ func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 	t.locks.load(shared)
 	for _, key := range shared {
 		l := t.lock(key)
-		l.relay++
+		l.overlap++
 		l.readers = append(l.readers, o)
 	}
 	for _, key := range exclusive {
@@ -158,7 +158,7 @@ func (t *Table) Release(o *Owner) {
 	for _, key := range o.shared {
 		t.update(key, func(l *lock) {
 			if l.readers = without(l.readers, o); len(l.readers) == 0 {
-				l.relay = 0
+				l.overlap = 0
 			}
 		})
 	}

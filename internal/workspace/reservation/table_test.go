@@ -166,7 +166,7 @@ func TestTheBudgetFindsTheSlowAttemptsAndStopsAtItsShare(t *testing.T) {
 		t.Fatalf("attempts are protected after %v and %v", first, retry)
 	}
 	if b.ProtectAfter(time.Minute, false) != 0 || b.ProtectAfter(time.Minute, true) != soonest {
-		t.Fatal("an old run must be protected only if it insists")
+		t.Fatal("an old run must be protected only if it is exempt from the budget")
 	}
 	if b.Lapsed(30*time.Second) || !b.Lapsed(45*time.Second) {
 		t.Fatal("protection must lapse at twice the age of a slow attempt")

@@ -48,7 +48,7 @@ type Request struct {
 	Later []keys.Key
 	// Firm marks a start at the level All or above.
 	Firm bool
-	// Urgent passes every reader that yields, unless that insists.
+	// Urgent passes every reader that yields, unless that is exempt from the budget.
 	Urgent bool
 	// ByAge marks the start of an attempt that will hold by age. It takes nothing yet.
 	ByAge bool
@@ -243,9 +243,9 @@ func (o *Owner) WaitsForProtectedRead() bool {
 	return o.Waits() && o.wait.blocker != nil && o.wait.blocker.Yields && o.wait.kind == aReader
 }
 
-// Insists reports whether an attempt below the level All has its reads protected whatever the budget. One that runs ahead
+// ExemptFromBudget reports whether an attempt below the level All has its reads protected whatever the budget. One that runs ahead
 // does, and so does the last before its run would reserve, which parks fewer commits than reserving would. The owner may be nil.
-func (t *Table) Insists(o *Owner, aborts uint32) bool {
+func (t *Table) ExemptFromBudget(o *Owner, aborts uint32) bool {
 	return o != nil && o.ahead || t.policy.LastChance(aborts)
 }
 
@@ -296,7 +296,7 @@ func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 				return t.respects(o, request, other, l)
 			}
 			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)
-			givesWay := holdsIt || smaller || o.cameBefore(other) || request.Urgent && !t.Insists(other, other.Aborts) || other.yielding() && !other.ahead
+			givesWay := holdsIt || smaller || o.cameBefore(other) || request.Urgent && !t.ExemptFromBudget(other, other.Aborts) || other.yielding() && !other.ahead
 			return !other.Yields || !givesWay
 		})
 	}

@@ -11,13 +11,13 @@ import (
 // Pacing commits
 //
 // Runs that last for seconds end in clumps, however evenly they start, so a tenant that is due 30 commits in a window
-// gets 20 in some. A tenant with a backlog therefore keeps a few finished commits in stock, which land when it falls
-// into arrears. The scatter grows as the root of a share, and what the promise allows as the share itself, so one of
-// over a hundred commits in a window needs no stock. A held commit is validated again when it is let go.
+// gets 20 in some. A tenant with a backlog therefore keeps a few finished commits in a buffer, which land when it falls
+// behind. The scatter grows as the root of a share, and what the promise allows as the share itself, so one of
+// over a hundred commits in a window needs no buffer. A held commit is validated again when it is let go.
 // journal/levelling.md compares this with holding everyone else for a tenant that is behind.
 
 const (
-	// A tenant's arrears grow by owedPart of its share, and its stock covers a scatter of this many standard deviations.
+	// A tenant's deficit grows by owedPart of its share, and its buffer covers a scatter of this many standard deviations.
 	owedPart, deviations = 1 - behindLag, 3.5
 	// A held commit's reads go stale, so it waits no longer than this.
 	longestHold = fairqueue.Horizon / 2
@@ -25,20 +25,20 @@ const (
 	smoothing = 1.0 / 16
 )
 
-// A stock is one tenant's held commits.
-type stock struct {
-	stocked []*run  // oldest first
+// A pacer buffers one tenant's finished commits.
+type pacer struct {
+	paced   []*run  // oldest first
 	wanted  float64 // how many to keep
-	arrears float64 // in commit cost, to the nearest unit
+	deficit float64 // in commit cost, to the nearest unit
 	// Its usual share in a second, and the length in seconds of its usual run.
 	share, length float64
 }
 
-func (s *stock) keeps(commits int) bool { return s.arrears < 0.5 && float64(commits) <= s.wanted }
+func (s *pacer) keeps(commits int) bool { return s.deficit < 0.5 && float64(commits) <= s.wanted }
 
 // dropDeparted forgets the runs that have ended or lost since they were held. One of those may be about to be held again.
-func (s *stock) dropDeparted() {
-	s.stocked = slices.DeleteFunc(s.stocked, func(r *run) bool { return r.state != held || r.wait == nil })
+func (s *pacer) dropDeparted() {
+	s.paced = slices.DeleteFunc(s.paced, func(r *run) bool { return r.state != held || r.wait == nil })
 }
 
 // noteLanded counts a commit towards its tenant's share.
@@ -46,12 +46,12 @@ func (s *standing) noteLanded(cost float64) {
 	s.landed.Serve(cost)
 	s.spareCommits.level -= cost
 	s.tolerance.Landed(false)
-	s.arrears = max(s.arrears-cost, -0.5)
+	s.deficit = max(s.deficit-cost, -0.5)
 }
 
-// holdCommit reports whether a commit goes into its tenant's stock. One that others may wait for never does.
+// holdCommit reports whether a commit goes into its tenant's buffer. One that others may wait for never does.
 // Nor does an attempt's second submission: its searches have been followed to the head, and would fall behind again.
-func (l *Leader) holdCommit(r *run) bool {
+func (sc *scheduler) holdCommit(r *run) bool {
 	t := r.tenant
 	if r.wait != nil {
 		return r.state == held
@@ -60,27 +60,27 @@ func (l *Leader) holdCommit(r *run) bool {
 	if r.submitted = r.attempt(); again || t.queued == 0 || r.owner.Count() > 0 || len(r.chunks) > 0 {
 		return false
 	}
-	t.length += smoothing * (min(l.now.Sub(time.Unix(0, r.UnixNs)), longestHold).Seconds() - t.length)
-	if t.dropDeparted(); len(t.stocked) == 0 && !t.keeps(1) {
+	t.length += smoothing * (min(sc.now.Sub(time.Unix(0, r.UnixNs)), longestHold).Seconds() - t.length)
+	if t.dropDeparted(); len(t.paced) == 0 && !t.keeps(1) {
 		return false
 	}
-	t.stocked = append(t.stocked, r)
-	l.waitAs(r, held)
+	t.paced = append(t.paced, r)
+	sc.waitAs(r, held)
 	return true
 }
 
 // releaseCommits is called at each step. It lands a tenant's held commits that are due, and those that are too many.
-func (l *Leader) releaseCommits(t *tenant) {
+func (sc *scheduler) releaseCommits(t *tenant) {
 	t.share += smoothing * (t.landed.Earned()/fairqueue.Step.Seconds() - t.share)
 	t.wanted = deviations*math.Sqrt(t.share*t.length) - 2*behindLag*t.share*fairqueue.Horizon.Seconds()
-	if t.arrears = min(t.arrears+owedPart*t.landed.Earned(), t.share*longestHold.Seconds()); t.queued == 0 {
-		t.wanted, t.arrears = 0, 0
+	if t.deficit = min(t.deficit+owedPart*t.landed.Earned(), t.share*longestHold.Seconds()); t.queued == 0 {
+		t.wanted, t.deficit = 0, 0
 	}
 	t.dropDeparted()
-	for len(t.stocked) > 0 && !l.full() && (!t.keeps(len(t.stocked)) || l.clock-t.stocked[0].wait.since >= longestHold) {
-		r := t.stocked[0]
-		t.stocked[0], t.stocked = nil, t.stocked[1:]
-		r.state, r.wait.held = queued, l.clock-r.wait.since
-		l.tryOrWait(r, r.wait.call)
+	for len(t.paced) > 0 && !sc.full() && (!t.keeps(len(t.paced)) || sc.clock-t.paced[0].wait.since >= longestHold) {
+		r := t.paced[0]
+		t.paced[0], t.paced = nil, t.paced[1:]
+		r.state, r.wait.held = queued, sc.clock-r.wait.since
+		sc.tryOrWait(r, r.wait.call)
 	}
 }

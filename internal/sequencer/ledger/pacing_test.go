@@ -24,7 +24,7 @@ func slowRuns(t *testing.T, options Options, perSecond int) (c *cluster, ready [
 	return c, ready
 }
 
-// held submits a commit that goes into stock, and asks again as a worker does.
+// held submits a commit that goes into the buffer, and asks again as a worker does.
 func (a *agent) held(path string) *answer {
 	a.Helper()
 	a.submit(nil, create(path)).is(pb.Response_WAITING)
