@@ -4,33 +4,28 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/branchyard/branchyard/api"
 )
 
-// A backlog is one tenant's busy agents on a worker that takes itself to have one core, and more that wait behind them.
+// A backlog is one tenant's runs on a worker with one sandbox. The first holds that, so the others wait until it ends.
 type backlog struct {
 	*cluster
 	results map[string]chan result
 }
 
 func newBacklog(t *testing.T) *backlog {
-	c := up(t, "--workers", "1")
-	c.ok("node", "stop", "worker-1")
-	(&cluster{t, c.dir, append(slices.Clone(c.env), "GOMAXPROCS=1"), c.program}).ok("node", "start", "worker-1")
+	c := up(t, "--workers", "1", "--slots", "1")
 	c.ok("tenant", "set", "red")
 	b := &backlog{c, map[string]chan result{}}
 	t.Cleanup(func() { c.try("kill", "--tenant", "red") })
-	// A few more start each half second, until the tenant has all that it may.
-	for live, since := 0, time.Now(); time.Since(since) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
-		runs := b.runs()
-		if len(runs.Live) != live || len(runs.Queued) == 0 {
-			live, since = len(runs.Live), time.Now()
-		}
-		if len(runs.Queued) < 3 {
-			b.submit(fmt.Sprint("busy-", len(b.results)), "exec nice -n 19 sh -c 'while :; do :; done'")
-		}
+	b.submit("holder", "echo ready; exec sleep 600")
+	c.awaitOutput("holder", "ready")
+	for i := range 3 {
+		b.submit(fmt.Sprint("waiter-", i), "exec sleep 600")
+	}
+	if runs := b.runs(); len(runs.Live) != 1 || len(runs.Queued) != 3 {
+		t.Fatalf("three runs should wait behind one: %v", runs)
 	}
 	return b
 }
