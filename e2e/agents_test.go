@@ -13,7 +13,7 @@ import (
 
 // A tenant's runs on one worker share a build cache, and nothing else. That is how these tests let an
 // agent know that its rival has committed.
-const awaitRival = `echo ready; until [ -e "$GOCACHE.$BRANCHYARD_RUN" ]; do sleep 0.02; done`
+const awaitRival = `echo ready; until [ -e "/cache/signal.$BRANCHYARD_RUN" ]; do sleep 0.02; done`
 
 // race starts a script, commits a rival once the script reaches awaitRival, and returns the script's receipt.
 func (c *cluster) race(id, script, rival string, flags ...string) *api.Receipt {
@@ -21,7 +21,7 @@ func (c *cluster) race(id, script, rival string, flags ...string) *api.Receipt {
 	c.ok(slices.Concat([]string{"run", "--detach", "--id", id}, flags, []string{"--", "sh", "-ec", script})...)
 	c.awaitOutput(id, "ready")
 	c.sh(rival, "--id", id+"-rival")
-	c.sh(`touch "$GOCACHE.` + id + `"`)
+	c.sh(`touch "/cache/signal.` + id + `"`)
 	defer c.tellChecks(id)()
 	return c.receipt(id)
 }

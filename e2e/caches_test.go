@@ -62,7 +62,7 @@ func TestTheCacheHasItsTenantsSize(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.ok("tenant", "set", "default", "--cache", "1MiB")
 	live := c.open()
-	live.exec("mkdir -p $GOCACHE/00; echo warm >$GOCACHE/00/a; head -c 2000000 /dev/zero >/cache/large")
+	live.exec("mkdir -p /cache/go-build/00; echo warm >/cache/go-build/00/a; head -c 2000000 /dev/zero >/cache/large")
 	eventually(t, "the cache is trimmed", func() bool { return c.sh("ls /cache") == "go-build\n" })
 	c.prints("warm\n", "run", "--", "cat", "/cache/go-build/00/a")
 	live.exec("test -s /cache/large")

@@ -74,7 +74,7 @@ func TestACheckStartsAsCIWould(t *testing.T) {
 		"{ "+change+awaitRival+"\n"+litter+"} >&2")
 	c.awaitOutput("work", "ready")
 	c.sh(rival, "-m", "Rival")
-	c.sh(`touch "$GOCACHE.work"`, "--tenant", "red")
+	c.sh(`touch "/cache/signal.work"`, "--tenant", "red")
 	if receipt := c.receipt("work"); receipt.Outcome != api.Committed || receipt.Attempts != 1 {
 		t.Fatalf("got %v\n%s", receipt, c.ok("logs", "work"))
 	}

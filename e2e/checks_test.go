@@ -16,7 +16,7 @@ import (
 )
 
 // checkAwaitsRival is awaitRival for a check, whose cache no other run can write to.
-const checkAwaitsRival = `: >"$GOCACHE.$BRANCHYARD_RUN"; echo ready; until [ -s "$GOCACHE.$BRANCHYARD_RUN" ]; do sleep 0.02; done`
+const checkAwaitsRival = `: >"/cache/signal.$BRANCHYARD_RUN"; echo ready; until [ -s "/cache/signal.$BRANCHYARD_RUN" ]; do sleep 0.02; done`
 
 // tellChecks lets each of a run's checks pass checkAwaitsRival, until stop is called.
 func (c *cluster) tellChecks(id string) (stop func()) {
@@ -56,7 +56,7 @@ func TestACheckPassesOnWhatLands(t *testing.T) {
 		c.ok(slices.Concat([]string{"run", "--tenant", "red", "--detach", "--id", id}, flags, []string{"--", "sh", "-ec", "echo agent; " + script})...)
 		c.awaitOutput(id, "ready")
 		c.sh(rival)
-		c.sh(`touch "$GOCACHE.`+id+`"`, "--tenant", "red", "--id", "tell-"+id)
+		c.sh(`touch "/cache/signal.`+id+`"`, "--tenant", "red", "--id", "tell-"+id)
 		defer c.tellChecks(id)()
 		return c.receipt(id)
 	}

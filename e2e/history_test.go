@@ -87,7 +87,7 @@ func TestALiveBranchKeepsItsSnapshotUnderAHorizon(t *testing.T) {
 		return c.try("cat", "n", "--at", version).code != 0
 	}
 	eventually(t, "the version before the branch's is collected", func() bool { return collected("1") })
-	c.sh(`touch "$GOCACHE.slow"`)
+	c.sh(`touch "/cache/signal.slow"`)
 	c.receipt("slow")
 	c.prints("ready\nsecond\n", "logs", "slow")
 	eventually(t, "the branch's version is collected once it has ended", func() bool { return collected("2") })

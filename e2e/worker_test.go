@@ -66,7 +66,7 @@ func TestAWorkerThatWasGivenUpCommitsNothingOldAndServesAgain(t *testing.T) {
 	ended(t, c.receipt("lost"), api.Killed, api.ReasonWorkerLost)
 	signal(syscall.SIGCONT)
 
-	eventually(t, "the worker commits a new run", func() bool { return c.try("run", "--", "sh", "-c", `touch "$GOCACHE.lost"`).code == 0 })
+	eventually(t, "the worker commits a new run", func() bool { return c.try("run", "--", "sh", "-c", `touch "/cache/signal.lost"`).code == 0 })
 	c.ok("node", "stop", "worker-1") // which waits for its runs
 	ended(t, c.receipt("lost"), api.Killed, api.ReasonWorkerLost)
 	c.exits(1, "cat", "late")

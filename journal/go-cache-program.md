@@ -25,6 +25,13 @@ Without that last rule, `go vet` would not run cgo. The compiler then reads the 
 
 A command prefers its own entries, so that it never mixes its translations with a rival's. Checks still drop such packages as well, since that needs no help from Go.
 
+## Older versions of Go
+
+Go 1.23.4 ignores the variable, and still got the other header's value. Go 1.24.0 and 1.26 got their own.
+So an agent's `GOCACHE` now names a scratch folder, and only the program knows the shared one. An old version is then right and cold.
+Keeping it warm would have taken a wrapper named `go` on the `PATH`, which a full path or a version manager bypasses.
+An overlay for each agent would have cost a mount for each run, and nothing would have filled its lower layer.
+
 ## What it costs
 
 Each figure is the range of three runs, with the program and without it in turn, on four cores of a busy machine. Cold builds ran once.
@@ -41,9 +48,8 @@ The last row compiles nothing but links again, since Go keeps executables only w
 
 ## What is left
 
-- Go 1.23.4 ignores the variable and still got the other header's value. Go 1.24.0 and 1.26 got their own.
 - Vendored C is compiled by every command. Next to try: share a vendored module's packages under a digest of all its files, which the program would read through the mount.
 - Judged from the source: the key of a cached test result leaves out a static library that the linker reads, and that of a cached `go vet` report leaves out headers.
 - A downloaded module that is pointed at the workspace's headers is still shared.
 
-[faults/branch/agents-share-a-cgo-package.sh](../faults/branch/agents-share-a-cgo-package.sh) is the test. Its case `old-go` shows the fault.
+[faults/branch/agents-share-a-cgo-package.sh](../faults/branch/agents-share-a-cgo-package.sh) is the test.

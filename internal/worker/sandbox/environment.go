@@ -3,6 +3,7 @@ package sandbox
 import (
 	"crypto/rand"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
@@ -18,7 +19,6 @@ var defaultEnvironment = []string{
 	"LANG=C.UTF-8",
 	agent.SocketVariable + "=" + confine.SocketPath,
 	"XDG_CACHE_HOME=" + confine.Cache,
-	"GOCACHE=" + confine.Cache + "/" + buildcache.GoBuild,
 	"GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules,
 	"PYTHONPATH=" + confine.PythonDir,
 	// Otherwise importing a module would write bytecode into the workspace.
@@ -38,10 +38,22 @@ var proxyEnvironment = []string{
 	"NODE_USE_ENV_PROXY=1", // otherwise Node's fetch ignores the rest
 }
 
+// goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too
+// old to start one gets a cache of its own. A check's cache is its own already, and a caller that sets GOCACHEPROG
+// has chosen to do without the program.
+func goCacheEnvironment(command *Command) []string {
+	const shared = confine.Cache + "/" + buildcache.GoBuild
+	setsProgram := func(pair string) bool { return strings.HasPrefix(pair, "GOCACHEPROG=") }
+	direct := buildcache.PrivateGoCache
+	if command.Layer != nil || slices.ContainsFunc(command.Env, setsProgram) {
+		direct = shared
+	}
+	return []string{"GOCACHE=" + direct, "GOCACHEPROG=" + confine.GoCacheProgram + " " + shared + " " + rand.Text()}
+}
+
 // environment returns the program's variables, each name once with its last value.
 func environment(command *Command) []string {
-	goCache := "GOCACHEPROG=" + confine.GoCacheProgram + " " + rand.Text()
-	lists := [][]string{defaultEnvironment, {goCache}, nil, command.Env}
+	lists := [][]string{defaultEnvironment, goCacheEnvironment(command), nil, command.Env}
 	if command.Proxy != nil {
 		lists[2] = proxyEnvironment
 	}

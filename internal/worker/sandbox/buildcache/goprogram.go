@@ -17,13 +17,20 @@ import (
 	"github.com/rogpeppe/go-internal/cache"
 )
 
+// PrivateGoCache is an agent's GOCACHE, in its scratch space.
+const PrivateGoCache = "/tmp/.go-build"
+
 // GoProgramMain is what the go command in a sandbox starts as its GOCACHEPROG. It returns the exit code.
-// The one argument is a word that belongs to the sandbox's current command alone.
+// The arguments are the shared cache, and a word that belongs to the sandbox's current command alone.
 func GoProgramMain(args []string) int {
 	signal.Ignore(syscall.SIGINT, syscall.SIGQUIT) // the go command outlives these, and needs its cache until it exits
 	err := errors.New("only the go command runs this, as GOCACHEPROG says")
-	if len(args) == 1 {
-		err = serveGo(os.Getenv("GOCACHE"), args[0], os.Stdin, os.Stdout)
+	if len(args) == 2 {
+		dir := os.Getenv("GOCACHE") // an agent may choose another
+		if dir == PrivateGoCache || dir == "" {
+			dir = args[0]
+		}
+		err = serveGo(dir, args[1], os.Stdin, os.Stdout)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "branchyard: Go's build cache:", err)
@@ -53,6 +60,9 @@ type goResponse struct {
 
 // serveGo answers a go command from the cache in dir, until its requests end.
 func serveGo(dir, owner string, requests io.Reader, responses io.Writer) error {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
 	disk, err := cache.Open(dir)
 	if err != nil {
 		return err
