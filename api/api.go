@@ -68,7 +68,7 @@ const (
 const (
 	ReasonPredecessorFailed = "predecessor_failed" // aborted: a run that it had to wait for did not succeed
 	ReasonCancelled         = "cancelled"          // killed: its campaign was cancelled before it started
-	ReasonIDTaken           = "id_taken"           // only in a campaign's failures: another tenant's run has the id
+	ReasonIDTaken           = "id_taken"           // aborted: another tenant took a queued run's id
 	QuotaPaused             = "paused"             // the tenant is paused
 	QuotaQueuedRuns         = "queued_runs"        // it has as many runs in the durable queue as it may
 )

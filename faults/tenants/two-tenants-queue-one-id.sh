@@ -1,17 +1,35 @@
 #!/bin/bash
 # A queued run that was accepted gets a receipt, even if another tenant asked for its id at the same moment.
-# CONTROL=1: the second tenant asks after the first has its answer.
+# Only one of the two starts. With CASE=direct the other tenant's run is not queued.
+# Other cases: direct
 . "$(dirname "$0")/../lib.sh"
 up
-must by tenant set red
-must by tenant set blue
-red_token=$(by tenant token red) && blue_token=$(by tenant token blue) || exit 2
-for i in $(seq 30); do
-	BRANCHYARD_TOKEN=$red_token by run --queue --id "run-$i" -- true >/dev/null 2>&1 &
-	red=$!
-	[ -z "${CONTROL:-}" ] || wait $red
-	BRANCHYARD_TOKEN=$blue_token by run --queue --id "run-$i" -- true >/dev/null 2>&1 || continue
-	wait $red || continue
-	fail "both tenants were told that run-$i is accepted"
+declare -A tokens flags=([red]=--queue [blue]=--queue)
+[ -z "${CASE:-}" ] || flags[blue]=--detach
+for tenant in red blue; do
+	must by tenant set $tenant
+	tokens[$tenant]=$(by tenant token $tenant) || exit 2
 done
-wait
+as() { BRANCHYARD_TOKEN=${tokens[$1]} by "${@:2}"; }
+ask() { as "$1" run "${flags[$1]}" --id "$2" -- touch "$2.$1" >/dev/null 2>&1 && touch "accepted.$2.$1"; }
+
+for id in run-{1..30}; do
+	ask red "$id" &
+	ask blue "$id"
+	wait $!
+done
+for id in run-{1..30}; do
+	landed=0
+	for tenant in red blue; do
+		[ -e "accepted.$id.$tenant" ] || continue
+		receipt=$(as $tenant receipt "$id" --wait --json | jq -r '[.id, .tenant, .outcome, .reason] | join(" ")')
+		case $receipt in
+		"$id $tenant committed ") landed=$((landed + 1)) ;;
+		"$id $tenant aborted id_taken") ;;
+		*) fail "$tenant was told that $id is accepted, and its receipt is: $receipt" ;;
+		esac
+		as $tenant run "${flags[$tenant]}" --id "$id" -- false >/dev/null || fail "$tenant's $id was accepted, and is now refused"
+	done
+	[ $landed = 1 ] || fail "$landed runs landed as $id"
+done
+[ "$(by ls | wc -l)" = 30 ] || fail "30 runs landed, but the files are $(by ls)"

@@ -175,7 +175,7 @@ func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResu
 	case err != nil:
 		return nil, err
 	case owner != "" && !who.owns(owner):
-		return nil, dispatch.TakenError(spec.Id)
+		return g.queueTaken(ctx, who, spec.Id)
 	case owner != "":
 		return &api.RunResult{Id: spec.Id, Receipt: end.GetReceipt()}, nil
 	}
@@ -185,6 +185,26 @@ func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResu
 		err = lookup // an id that has been accepted is never refused
 	}
 	return &api.RunResult{Id: spec.Id}, err
+}
+
+// queueTaken refuses an id that another tenant's run has, unless the caller's own run was queued under it too.
+func (g *gateway) queueTaken(ctx context.Context, who *caller, id string) (*api.RunResult, error) {
+	end, _, err := g.findAnywhere(ctx, who, id)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, dispatch.TakenError(id)
+	}
+	return &api.RunResult{Id: id, Receipt: end.GetReceipt()}, err
+}
+
+// findTaken returns the end of a tenant's queued run whose id another tenant took, or nil.
+func (g *gateway) findTaken(ctx context.Context, tenant, id string) (*pb.End, error) {
+	end, _, owner, err := g.AnyRun(ctx, tenant, queue.Alias(tenant, id))
+	if end == nil || owner != tenant {
+		return nil, err
+	}
+	end = end.CloneVT()
+	end.Receipt.Id = id
+	return end, err
 }
 
 // findQueued asks about a run that the directory lists. It returns nil if the run is not queued, or no longer.
@@ -203,11 +223,11 @@ func (g *gateway) findQueued(ctx context.Context, place queue.Place, find *pb.Fi
 
 // placeOf returns the campaign that may have a run of the caller's, as of the call.
 func (g *gateway) placeOf(ctx context.Context, who *caller, id string) (queue.Place, bool, error) {
-	if place, listed := g.queue.Lookup(id); listed && who.owns(place.Tenant) {
+	if place, listed := g.queue.Lookup(who.tenant, id); listed && who.owns(place.Tenant) {
 		return place, true, nil
 	}
 	err := g.queue.Sync(ctx, who.position.Head)
-	place, listed := g.queue.Lookup(id)
+	place, listed := g.queue.Lookup(who.tenant, id)
 	return place, listed && who.owns(place.Tenant), fromQueue(err)
 }
 
@@ -232,7 +252,7 @@ func (g *gateway) awaitAnywhere(ctx context.Context, who *caller, live *api.Live
 	if live.State != api.StateQueued {
 		return g.AwaitEnd(ctx, live)
 	}
-	if place, listed := g.queue.Lookup(live.Id); listed {
+	if place, listed := g.queue.Lookup(live.Tenant, live.Id); listed {
 		if _, err := g.findQueued(ctx, place, &pb.FindQueued{Run: live.Id, Wait: true}); err != nil {
 			return nil, err
 		}
@@ -297,7 +317,7 @@ func (g *gateway) askSchedulers(ctx context.Context, tenant string, runs uint32)
 // joinQueued answers a request whose id is in the durable queue, and otherwise returns nil and no error.
 func (e *execution) joinQueued(ctx context.Context) (*api.RunResult, error) {
 	g, id := e.gateway, e.Request.Spec.Id
-	place, listed := g.queue.Lookup(id)
+	place, listed := g.queue.Lookup(e.Request.Spec.Tenant, id)
 	if !listed || e.queued != nil {
 		return nil, nil
 	}
@@ -319,7 +339,8 @@ func (e *execution) awaitQueued(ctx context.Context) (*api.RunResult, error) {
 	if e.Request.Detach {
 		return &api.RunResult{Id: id}, nil
 	}
-	end, err := e.gateway.awaitAnywhere(ctx, e.caller, &api.LiveRun{Id: id, State: api.StateQueued})
+	queued := &api.LiveRun{Id: id, Tenant: e.Request.Spec.Tenant, State: api.StateQueued}
+	end, err := e.gateway.awaitAnywhere(ctx, e.caller, queued)
 	if err != nil {
 		return nil, afterAcceptance(err)
 	}
@@ -347,7 +368,7 @@ func (e *execution) queueInstead(ctx context.Context, failed error) (*api.RunRes
 
 // checkNotQueued keeps the id of a queued run from one that the gateway executes itself.
 func (g *gateway) checkNotQueued(ctx context.Context, id string) error {
-	place, listed := g.queue.Lookup(id)
+	place, listed := g.queue.Lookup("", id)
 	if !listed {
 		return nil
 	}

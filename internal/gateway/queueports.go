@@ -82,7 +82,7 @@ func (p queuePorts) Window() int { return max(p.g.currentRoster().window, 1) }
 func (p queuePorts) Check(_ string, spec *api.RunSpec) error {
 	err := checkSpec(spec, p.g.node.Settings.AllowInline)
 	if err == nil && spec.Id != "" {
-		err = checkRunID(spec.Id)
+		_, err = runID(spec.Id)
 	}
 	if err != nil {
 		return errors.New(public(err).Message())

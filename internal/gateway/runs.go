@@ -21,7 +21,11 @@ func (g *gateway) findRun(ctx context.Context, who *caller, id string) (end *pb.
 		return nil, nil, err
 	}
 	end, live, owner, err := g.AnyRun(ctx, who.tenant, id)
-	if err == nil && (owner == "" || !who.owns(owner)) {
+	if err == nil && owner != "" && !who.owns(owner) {
+		live = nil
+		end, err = g.findTaken(ctx, who.tenant, id)
+	}
+	if err == nil && end == nil && live == nil {
 		return nil, nil, notFound("there is no run %q", id)
 	}
 	return end, live, err

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -25,6 +26,9 @@ func checkRunID(id string) error {
 func runID(chosen string) (string, error) {
 	if chosen == "" {
 		return strings.ToLower(rand.Text()[:20]), nil
+	}
+	if strings.HasPrefix(chosen, queue.AliasPrefix) {
+		return "", invalid("a run's id may not begin with %q", queue.AliasPrefix)
 	}
 	return chosen, checkRunID(chosen)
 }

@@ -160,7 +160,6 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A replaced scheduler went on answering and starting runs](replaced-scheduler-goes-on.md) | queue | fixed |
 | [A retry could not be found by its id](retry-not-found.md) | queue | fixed |
 | [`null` in a campaign's line became an empty string](null-in-a-line.md) | queue | fixed |
-| [Two tenants queue one id](two-tenants-queue-one-id.md) | queue | open |
 | [A queued run waits for minutes](queued-run-waits-for-minutes.md) | load | fixed |
 | [The judge of shares is more lenient than the promise](judge-is-lenient.md) | load | open |
 | [The audit excused too much](audit-excuses-too-much.md) | load | fixed |
@@ -309,3 +308,4 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A descriptor reaches a later run](descriptor-reaches-later-run.md) | workers | fixed |
 | [A stuck worker kept its runs until their time limits](stuck-worker-keeps-its-runs.md) | workers | fixed |
 | [Measuring a cache read all of its names into memory](cache-listing-fills-memory.md) | workers | fixed |
+| [A queued run whose id another tenant took got no receipt](two-tenants-queue-one-id.md) | queue | fixed |

@@ -1,7 +1,11 @@
-# Two tenants queue one id
+# A queued run whose id another tenant took got no receipt
 
-- **Found by.** A tester of the queue, a model that wrote none of the code, before the queue was released.
-- **How it showed.** Two tenants ran `run --queue` with one id at once. In 9 of 10 tries both were told that it was accepted. One run got the id, and the other no receipt.
-- **Cause.** Ids are shared by all tenants, but each tenant's scheduler checks them against a directory that learns of a write only after it has landed.
-- **Fix.** None yet. A write could validate the root token, but then all tenants' additions would conflict with each other. Ids that belong to a tenant would remove the cause.
-- **Test.** [faults/tenants/two-tenants-queue-one-id.sh](../../faults/tenants/two-tenants-queue-one-id.sh), which is expected to fail.
+Two tenants that chose one new id at the same moment could both be told that it was accepted. The leader gave the id to the first run to start, and the other had nowhere to put a receipt.
+
+Making the acceptance exact was the first idea. Each addition would read one key that all additions write, and check its ids again after a conflict.
+That puts all tenants' additions in one line, behind any campaign of a million ids. It also misses a rival that is not queued, since the leader would have to know the queued ids.
+
+So the loser now gets a receipt, `aborted` (`id_taken`), under an alias that follows from its tenant and id. A lookup that finds another tenant's run tries the alias.
+That holds however the two runs came to collide. No caller may choose an alias, or a third could take that too.
+
+The old script demanded that one tenant be refused. [Its successor](../../faults/tenants/two-tenants-queue-one-id.sh) checks the promise itself: each accepted run has its own tenant's receipt, and exactly one lands.

@@ -137,7 +137,7 @@ func (t *scheduler) checkIDs(lines []schedule.Line) (earlier uint32, err error) 
 
 // queuedIn is Lookup, except that it passes over this tenant's runs that have ended.
 func (t *scheduler) queuedIn(id string) (Place, bool) {
-	place, listed := t.Lookup(id)
+	place, listed := t.Lookup(t.tenant, id)
 	if !listed || place.Tenant != t.tenant {
 		return place, listed
 	}

@@ -1,8 +1,10 @@
 package queue
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,20 +50,41 @@ func newDirectory(storage Storage) *Directory {
 }
 
 // Lookup returns an open campaign that has a run with an id, or of which it names a retry. The run may have ended.
-func (d *Directory) Lookup(id string) (Place, bool) {
+// If two tenants have queued the id, it prefers the one that is named.
+func (d *Directory) Lookup(tenant, id string) (Place, bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	if len(d.byHash) == 0 {
 		return Place{}, false
 	}
-	serial, found := d.byHash[maphash.String(d.seed, id)]
-	if !found {
-		serial = d.byHash[maphash.String(d.seed, schedule.FirstID(id))]
+	var foreign *listing
+	for _, name := range [...]string{id, schedule.FirstID(id)} {
+		for l := range d.listingsWith(maphash.String(d.seed, name)) {
+			if l.Tenant == tenant {
+				return l.Place, true
+			}
+			foreign = cmp.Or(foreign, l)
+		}
 	}
-	if l := d.listings[serial]; l != nil {
-		return l.Place, true
+	if foreign == nil {
+		return Place{}, false
 	}
-	return Place{}, false
+	return foreign.Place, true
+}
+
+// listingsWith yields those that have a hash, newest first. The caller holds the mutex.
+func (d *Directory) listingsWith(hash uint64) iter.Seq[*listing] {
+	return func(yield func(*listing) bool) {
+		serial, found := d.byHash[hash]
+		if !found || !yield(d.listings[serial]) {
+			return
+		}
+		for _, other := range slices.Backward(d.others[hash]) {
+			if !yield(d.listings[other]) {
+				return
+			}
+		}
+	}
 }
 
 // Tenants returns those that have open campaigns, sorted.

@@ -157,7 +157,7 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 		case isRefusal:
 			return nil, refused.Refusal
 		case code == connect.CodeAlreadyExists:
-			return idTaken, nil
+			return t.endSurely(c, f.run, takenEnding(f.run.ID)), nil
 		case code == connect.CodeInvalidArgument || code == connect.CodePermissionDenied: // its tenant's limits have changed
 			detail := fmt.Sprintf("It could not start: %.*s.", limits.MessageText, errors.Unwrap(err).Error())
 			return t.endSurely(
@@ -174,9 +174,6 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 	}
 	return nil, nil
 }
-
-// idTaken stands for the receipt of a run whose id another tenant took in the moment that it was queued.
-var idTaken = &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonIDTaken}
 
 func (t *scheduler) endingOf(c *campaign, run schedule.Run) *api.Receipt {
 	t.mutex.Lock()
@@ -201,7 +198,7 @@ func (t *scheduler) end(ctx context.Context, c *campaign, run schedule.Run, endi
 	}
 	receipt, err := t.cluster.End(ctx, spec, ending)
 	if connect.CodeOf(err) == connect.CodeAlreadyExists {
-		return idTaken, nil
+		return t.endTaken(ctx, spec)
 	}
 	return receipt, err
 }

@@ -213,7 +213,7 @@ func TestARetryIsFoundThoughAnotherCampaignHasItsFirstID(t *testing.T) {
 				ask(t, s, startCall("other", other...))
 				ask(t, s, controlCall("first", api.ControlCampaignRequest_ACTION_PAUSE))
 				ask(t, s, controlCall("first", api.ControlCampaignRequest_ACTION_RETRY))
-				place, listed := s.Lookup("x.retry1")
+				place, listed := s.Lookup("red", "x.retry1")
 				find := &pb.FindQueued{Campaign: place.Campaign, Run: "x.retry1"}
 				if runs := ask(t, s, &pb.QueueCall{Call: &pb.QueueCall_Find{Find: find}}).Runs; !listed || len(runs) != 1 {
 					t.Fatalf("listed is %v, and the scheduler found %v", listed, runs)
@@ -221,7 +221,7 @@ func TestARetryIsFoundThoughAnotherCampaignHasItsFirstID(t *testing.T) {
 
 				ask(t, s, &pb.QueueCall{Call: &pb.QueueCall_CancelAll{CancelAll: &api.Empty{}}})
 				time.Sleep(saveInterval + pollInterval)
-				if place, listed := s.Lookup("x"); listed {
+				if place, listed := s.Lookup("red", "x"); listed {
 					t.Fatalf("%v is still listed", place)
 				}
 			})
