@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -87,13 +86,6 @@ func (b *Branch) spend(count int, name string) error {
 		return nil
 	}
 	return b.passQuota(name)
-}
-
-// count notes a key that the attempt has read. Over a run's attempts, each uses up the quota once.
-func (b *Branch) count(key keys.Key) {
-	if b.readCount++; b.options.Counted != nil && b.options.MaxReads > 0 {
-		b.options.Counted[key] = struct{}{}
-	}
 }
 
 func (b *Branch) passQuota(name string) error {

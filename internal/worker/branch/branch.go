@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/big"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,27 +23,11 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
-
-// Snapshot is the workspace at one version. snapshot.Snapshot implements it, and documents each call.
-type Snapshot interface {
-	Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error)
-	Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error)
-	List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error)
-	Listed(path string, listed *pb.Entry) *pb.Entry
-	ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error)
-	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)
-	ContextGet(ctx context.Context, key string) ([]byte, bool, error)
-	ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error)
-	Counter(ctx context.Context, key string) (*big.Int, error)
-	Messages(ctx context.Context, mailbox string, skip, limit int) (messages [][]byte, total int, err error)
-}
 
 // World is everything outside a branch.
 type World interface {
@@ -98,11 +81,9 @@ type Branch struct {
 	rules   access.Rules
 	started int64 // the modification time of directories, until the branch changes them
 
-	mu       sync.Locker
-	version  uint64
-	snapshot Snapshot
-	failure  error
-	sealed   *Effects
+	mu      sync.Locker
+	failure error
+	sealed  *Effects
 	// lostWrite is set once the seal has refused a write whose program cannot be told.
 	lostWrite bool
 	// granted has the files that a check's branch may change outside its tenant's prefixes.
@@ -114,20 +95,9 @@ type Branch struct {
 	mirror   atomic.Pointer[Mirror]
 	notices  []string // paths that the mirror is yet to hear of
 
-	paths   map[string]*entry
-	entries []*entry // in order of first use, so that effects do not depend on map order
-	spare   []entry  // allocated ahead
-	// How many of the first entries have let their content go.
-	released int
-	// Keys that belong to no entry, in order, and what to call each.
-	otherReads []keys.Key
-	otherNames map[keys.Key]string
-	readCount  int
-	searches   []*recordedSearch
-	ahead      map[string]*pb.Entry // prefetched at version, and not yet served
-	dirsAhead  []prefetchedDir
-	vouched    vouched
-	pinned     *Settings // set once the policy has been read
+	view
+	overlay
+	readSet
 
 	data   data
 	space  space
@@ -137,8 +107,6 @@ type Branch struct {
 
 	debts
 	refreshes bool // the agent has asked for one
-	// excused holds the files whose reads a rule excused before the branch last moved past them.
-	excused map[string]bool
 }
 
 var _ agent.Calls = (*Branch)(nil)
@@ -158,18 +126,12 @@ func New(ctx context.Context, world World, options Options) *Branch {
 
 // clear forgets every read and change.
 func (b *Branch) clear() {
-	b.paths, b.entries = make(map[string]*entry, entryBatch), make([]*entry, 0, entryBatch)
-	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
-	b.data, b.released = data{space: &b.space, oversize: b.options.Oversize}, 0
-	b.debts, b.excused = debts{}, nil
-	b.space.retained, b.space.values, b.space.names = 0, 0, 0
-	b.searches, b.space.searches, b.times = nil, 0, times{}
+	b.overlay, b.readSet = newOverlay(), readSet{}
+	b.data = data{space: &b.space, oversize: b.options.Oversize}
+	b.debts, b.times = debts{}, times{}
+	b.space.retained, b.space.values, b.space.names, b.space.searches = 0, 0, 0, 0
 	now := b.world.Now()
 	b.pauses = pauses{began: now, lastKey: now}
-}
-
-func (b *Branch) moveTo(version uint64) {
-	b.version, b.snapshot, b.ahead, b.dirsAhead = version, b.world.At(version), nil, nil
 }
 
 // Version returns the version at which everything that the branch has served is true.

@@ -94,16 +94,8 @@ func (b *Branch) entryAt(path string) *entry {
 	e := b.paths[path]
 	if e == nil {
 		b.notePause()
-		if len(b.spare) == 0 {
-			b.spare = make([]entry, entryBatch)
-		}
-		e, b.spare = &b.spare[0], b.spare[1:]
-		e.path = path
 		b.space.names += int64(len(path) + entryBytes)
-		if path == "" {
-			e.base = rootDir
-		}
-		b.paths[path], b.entries = e, append(b.entries, e)
+		e = b.addEntry(path)
 	}
 	return e
 }
@@ -116,23 +108,6 @@ func (b *Branch) checkRoomFor(entries, bytes int) error {
 		return withErrno(err, syscall.ENOSPC)
 	}
 	return b.space.affordNames(int64(entries*entryBytes + bytes))
-}
-
-// rely records a read of File(path).
-func (b *Branch) rely(e *entry, level reliance) {
-	if e.reliance == unread {
-		b.count(keys.File(e.path))
-	}
-	e.reliance = max(e.reliance, b.raised(level))
-	e.wasVisible = e.wasVisible || b.rules.CanSee(e.path)
-}
-
-// raised returns the level at which a read is recorded. Nothing that a check is shown may be excused.
-func (b *Branch) raised(level reliance) reliance {
-	if b.checking && level == excusable {
-		return strict
-	}
-	return level
 }
 
 // learn records what a lookup found.
@@ -180,14 +155,6 @@ func withoutContent(file *pb.Entry) *pb.Entry {
 		Kind: file.Kind, Version: file.Version, Mode: file.Mode, MtimeNs: file.MtimeNs, Size: file.Size,
 		Body: file.Body.CloneVT(), BaseVersion: file.BaseVersion, Edits: file.Edits,
 	}
-}
-
-// needsLookup reports whether only the snapshot can say what is at a path.
-func (b *Branch) needsLookup(path string) bool {
-	if e := b.paths[path]; path == "" || (e != nil && e.known()) {
-		return false
-	}
-	return !b.paths[keys.Parent(path)].bare()
 }
 
 // fetch looks up, in one round trip, whichever paths are not known yet.
@@ -300,8 +267,6 @@ func (b *Branch) findFile(path string, level reliance) (*file, error) {
 	}
 	return b.fileOf(e), nil
 }
-
-func (b *Branch) originOf(e *entry) origin { return origin{b.snapshot, e.path, e.base} }
 
 // fileOf returns the file at an entry that has one.
 func (b *Branch) fileOf(e *entry) *file {

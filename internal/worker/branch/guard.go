@@ -231,39 +231,3 @@ func (b *Branch) KeepGoing() {
 	defer b.mu.Unlock()
 	b.guard.StopEarly = false
 }
-
-// eachServed yields every key that has been served, and what to call it.
-func (b *Branch) eachServed(yield func(key keys.Key, name string, isDir bool)) {
-	for _, e := range b.entries {
-		if e.reliance != unread {
-			yield(keys.File(e.path), e.path, false)
-		}
-		if e.dirRead {
-			yield(keys.Dir(e.path), e.path, false)
-		}
-		if e.namesRead {
-			yield(keys.Names(e.path), e.path, true)
-		}
-	}
-	for _, key := range b.otherReads {
-		yield(key, b.otherNames[key], false)
-	}
-}
-
-func (b *Branch) servedKeys() []keys.Key {
-	served := make([]keys.Key, 0, b.readCount)
-	b.eachServed(func(key keys.Key, _ string, _ bool) { served = append(served, key) })
-	return append(served, b.scopeKeys()...)
-}
-
-// keyNames names every served key, in a map with room for more. A listing is its directory with a final slash.
-func (b *Branch) keyNames(room int) map[keys.Key]string {
-	names := make(map[keys.Key]string, b.readCount+room)
-	b.eachServed(func(key keys.Key, name string, isDir bool) {
-		if isDir {
-			name += "/"
-		}
-		names[key] = name
-	})
-	return names
-}

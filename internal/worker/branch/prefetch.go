@@ -51,15 +51,6 @@ func (f FS) ListWouldAsk(dir string) bool {
 	return b.failure == nil && (e == nil || !e.namesRead && !e.bare()) && b.findPrefetchedDir(dir) < 0
 }
 
-func (b *Branch) keepAhead(paths []string, found []*pb.Entry) {
-	if b.ahead == nil || len(b.ahead)+len(found) > maxAhead {
-		b.ahead = make(map[string]*pb.Entry, len(found))
-	}
-	for i, entry := range found {
-		b.ahead[paths[i]] = entry
-	}
-}
-
 // atHand returns what the snapshot would say of a path, if that takes no round trip. It records nothing.
 func (b *Branch) atHand(path string) *pb.Entry {
 	if found := b.ahead[path]; found != nil {
@@ -113,10 +104,6 @@ func (f FS) PrefetchDir(ctx context.Context, dir string, entries int) {
 	if old := len(b.dirsAhead) - 1 - maxDirsWithEntries; old >= 0 {
 		b.dirsAhead[old].paths, b.dirsAhead[old].found = nil, nil
 	}
-}
-
-func (b *Branch) findPrefetchedDir(dir string) int {
-	return slices.IndexFunc(b.dirsAhead, func(s prefetchedDir) bool { return s.dir == dir })
 }
 
 // askNames asks the snapshot for a listing, unless it was prefetched.

@@ -27,6 +27,12 @@ func (b *Branch) set(found *entry, f *file, dir bool) *entry {
 	}
 
 	b.entryAt(keys.Parent(e.path)).mtimeNs = b.world.Now().UnixNano()
+	b.linkAncestors(e)
+	return e
+}
+
+// linkAncestors makes a changed entry reachable from the root.
+func (b *Branch) linkAncestors(e *entry) {
 	for child := e; child.path != ""; {
 		parent := b.entryAt(keys.Parent(child.path))
 		if parent.children == nil {
@@ -39,7 +45,6 @@ func (b *Branch) set(found *entry, f *file, dir bool) *entry {
 		}
 		child = parent
 	}
-	return e
 }
 
 // findPlace finds a path whose parent must be a directory.
