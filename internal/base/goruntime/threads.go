@@ -3,7 +3,6 @@ package goruntime
 
 import (
 	"math"
-	"os"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -43,9 +42,6 @@ func FitThreads(lazyUpTo int) (stop func()) {
 func fitUntil(stopping <-chan struct{}, lazyUpTo int) {
 	defer runtime.GOMAXPROCS(Cores)
 	f, lazy := fit{most: Cores, processors: Cores}, false
-	if os.Getenv("ONE") != "" {
-		f = fit{most: 1, processors: 1}
-	}
 	for before := measure(); ; {
 		if lazy != (f.processors <= lazyUpTo) {
 			lazy = !lazy
