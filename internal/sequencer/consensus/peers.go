@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/branchyard/branchyard/internal/sequencer/wal"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -28,6 +29,7 @@ type peer struct {
 	outbox       []*raftpb.Message
 	owed         bool // it should get a stamp and testimony even if the outbox is empty
 	transferring bool
+	acknowledged wal.Position // the last append that it was told of, in its term
 	// A change of membership that depends on the peer waits until it has the log up to wanted, as that was when first asked.
 	wanted   uint64
 	wantedAt int // when that was last asked, in ticks
@@ -98,9 +100,28 @@ func (n *Node) post(message *raftpb.Message) {
 	}
 }
 
+// acknowledgement returns the position that a message acknowledges, or else zero.
+func acknowledgement(message *raftpb.Message) wal.Position {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() {
+		return wal.Position{}
+	}
+	return wal.Position{Term: message.GetTerm(), Index: message.GetIndex()}
+}
+
+// isNews is false for a repeated acknowledgement. Raft makes one for each new commit index, and so for each entry.
+// The first may have been lost, so the repeat is still sent, with the answer to the next heartbeat at the latest.
+func (p *peer) isNews(message *raftpb.Message) bool {
+	return p.acknowledged.Index == 0 || acknowledgement(message) != p.acknowledged
+}
+
 func (n *Node) flush(to *peer) {
-	if len(to.outbox) == 0 && !to.owed {
+	if !to.owed && !slices.ContainsFunc(to.outbox, to.isNews) {
 		return
+	}
+	for _, message := range to.outbox {
+		if message.GetType() == raftpb.MsgAppResp {
+			to.acknowledged = acknowledgement(message)
+		}
 	}
 	envelope := Envelope{n.stamp(to), to.outbox}
 	if to.owed {
