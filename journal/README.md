@@ -110,7 +110,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [waking-threads](waking-threads.md) | Why do busy nodes give up processors, and how did the commit path reach twice PostgreSQL? |
 | [runtime-tuning](runtime-tuning.md) | Which tuning of Go's runtime still pays? |
 | [second-designs-for-cost](second-designs-for-cost.md) | Do a mirror at a gateway, a core for each node, or fewer threads make a run cheaper? |
-| [cost-of-a-run](cost-of-a-run.md) | What does sampling sandboxes cost a worker, and would fewer log entries make a run cheaper? |
+| [cost-of-a-run](cost-of-a-run.md) | What does sampling sandboxes cost a worker, and would fewer log entries make a run cheaper? *Its fixed gap is superseded by deferred-calls* |
+| [deferred-calls](deferred-calls.md) | How do calls share log entries, with no wait for short runs or on an idle cluster? |
 | [a-thousand-workers](a-thousand-workers.md) | What does not scale to 1,000 workers, and why is three times PostgreSQL still out of reach? |
 | [late-reads](late-reads.md) | When must an attempt ask the leader for a newer snapshot? |
 | [small-bodies](small-bodies.md) | Do small bodies travel in the log, or are they staged? |

@@ -134,7 +134,7 @@ func (g *gateway) accept(who *caller, tenant, id, summary string, restore bool) 
 	receipts := func(_ context.Context, tenant, id string, index uint64) (*pb.End, uint64, error) {
 		return g.StoredEnd(tenant, id, index)
 	}
-	verdict, err := accept.Run(lease, g.link, receipts, tenant, &pb.Accept{
+	verdict, err := accept.Run(lease, g.link, receipts, tenant, 0, &pb.Accept{
 		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: summary, Operators: restore,
 		TimeoutMs: uint32(ownRunLimit / time.Millisecond), Nonce: node.NewIncarnation(),
 	})

@@ -131,7 +131,7 @@ func (g *gateway) acceptForQueue(tenant string, call *pb.Accept) (*pb.Response, 
 	receipts := func(_ context.Context, tenant, id string, index uint64) (*pb.End, uint64, error) {
 		return g.StoredEnd(tenant, id, index)
 	}
-	verdict, err := accept.Run(lease, g.link, receipts, tenant, call)
+	verdict, err := accept.Run(lease, g.link, receipts, tenant, 0, call)
 	switch verdict.GetStatus() {
 	case pb.Response_REFUSED:
 		err = refusalOf(verdict.Refusal)

@@ -27,8 +27,6 @@ const (
 	snapshotBytes = 128 << 20
 	feedWait      = time.Second
 	handOverWait  = 2 * time.Second
-	// maxWaitingCalls is reached only if the core is stuck. Its callers are then sent to look for another leader.
-	maxWaitingCalls = 1 << 20
 )
 
 // process runs a core on one goroutine. Everything but deciding and Raft happens on others.
@@ -50,10 +48,10 @@ type process struct {
 	// busySince is nil while the core waits for work.
 	busySince atomic.Pointer[time.Time]
 
+	inbox  inbox
 	wake   chan struct{}
 	mutex  sync.Mutex
 	events []func()
-	calls  []ledger.Call
 }
 
 // feedView is a feed, and a channel that is closed when the next replaces it.
@@ -123,18 +121,18 @@ func (p *process) loop() {
 		case <-p.wake:
 		case <-due.C:
 		}
-		var rest time.Duration // before the calls that are left
 		p.mutex.Lock()
 		events, p.events = p.events, events[:0]
-		if calls = calls[:0]; len(p.calls) > 0 {
-			if rest = pacer.Left(); rest <= 0 {
-				calls, p.calls = p.calls, calls
-				pacer.Took(len(calls), batching.SyncGap)
-			}
-		}
 		p.mutex.Unlock()
 
 		now := time.Now()
+		calls = calls[:0]
+		if pacer.Left() <= 0 {
+			calls = p.inbox.take(now, calls)
+		}
+		if len(calls) > 0 {
+			pacer.Took(len(calls), batching.SyncGap)
+		}
 		p.busySince.Store(&now)
 		if ticks := clock.take(now); ticks > 0 { // first, since they lie before what has arrived
 			for range ticks {
@@ -154,8 +152,8 @@ func (p *process) loop() {
 		p.busySince.Store(nil)
 		end := time.Now()
 		sleep := clock.plan(end, p.core.QuietTicks())
-		if rest > 0 {
-			sleep = min(sleep, pacer.Left())
+		if wait, waiting := p.inbox.dueIn(end); waiting {
+			sleep = min(sleep, max(wait, pacer.Left()))
 		}
 		if p.core.Unfinished() {
 			sleep = 0
@@ -200,15 +198,10 @@ func (p *process) handle(request *pb.Request, reply func(*pb.Response, error)) {
 	if index := p.index.Load(); index != nil {
 		call.Screen(index.Position())
 	}
-	p.mutex.Lock()
-	first, room := len(p.calls) == 0, len(p.calls) < maxWaitingCalls
-	if room {
-		p.calls = append(p.calls, call)
-	}
-	p.mutex.Unlock()
-	if !room {
+	added, soonest := p.inbox.add(request, call)
+	if !added {
 		reply(&pb.Response{Status: pb.Response_NOT_LEADER}, nil)
-	} else if first {
+	} else if soonest {
 		p.signal()
 	}
 }

@@ -90,6 +90,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
+	w.host.Lengths = new(lifecycle.AttemptLengths)
 	w.host.Invalidations = newInvalidations(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)

@@ -6,6 +6,7 @@ package accept
 
 import (
 	"context"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -21,9 +22,13 @@ type Receipts func(ctx context.Context, tenant, run string, index uint64) (*pb.E
 
 // Run returns the leader's verdict. That is LOOK_AGAIN only if the id has a receipt, which is then in the stores at the verdict's index.
 // Nothing but the loss of the node's lease should end ctx: a run that is accepted unheard has nobody to end it.
-func Run(ctx context.Context, leader Leader, receipts Receipts, tenant string, call *pb.Accept) (*pb.Response, error) {
+func Run(
+	ctx context.Context, leader Leader, receipts Receipts, tenant string, slack time.Duration, call *pb.Accept,
+) (*pb.Response, error) {
 	for {
-		verdict, err := leader.Call(ctx, &pb.Request{Tenant: tenant, Call: &pb.Request_Accept{Accept: call}})
+		request := &pb.Request{Tenant: tenant, Call: &pb.Request_Accept{Accept: call}}
+		request.SlackUs = uint32(slack.Microseconds())
+		verdict, err := leader.Call(ctx, request)
 		if verdict.GetStatus() != pb.Response_LOOK_AGAIN {
 			return verdict, err
 		}

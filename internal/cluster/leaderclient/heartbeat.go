@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
@@ -90,20 +91,23 @@ func (l *Link) Poke() {
 }
 
 func (l *Link) beat(ctx context.Context) {
+	var slack time.Duration
 	for started := time.Now(); ctx.Err() == nil; {
 		wait := Interval
-		if ready := l.beatOnce(ctx); !ready && time.Since(started) < startingPeriod {
+		if ready := l.beatOnce(ctx, slack); !ready && time.Since(started) < startingPeriod {
 			wait = startingInterval
 		}
 		select {
 		case <-time.After(wait):
+			slack = batching.MaxSlack
 		case <-l.poke:
+			slack = 0
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (l *Link) beatOnce(ctx context.Context) (ready bool) {
+func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 	current, settings := l.currentLease(), l.node.Settings
 	beat := &pb.Heartbeat{
 		Node: &pb.Node{
@@ -124,7 +128,8 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	response, err := l.Call(ctx, &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
+	request := &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}, SlackUs: uint32(slack.Microseconds())}
+	response, err := l.Call(ctx, request)
 	if err != nil {
 		l.node.SetHealth(node.Health{Note: join(l.whyUnheard(err), beat.Note), Stall: beat.Problem})
 		return false

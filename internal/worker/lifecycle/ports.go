@@ -46,6 +46,8 @@ type Host struct {
 	Invalidations Invalidations
 	// Without Searches, the search call fails.
 	Searches Searches
+	// Without Lengths, no acceptance is deferred.
+	Lengths *AttemptLengths
 }
 
 // Sequencer reaches the leader.

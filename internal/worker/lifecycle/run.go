@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
@@ -50,6 +51,7 @@ type Run struct {
 	requiredCheck []string
 	attempt       atomic.Pointer[attempt]
 	tally         tally
+	slack         batching.SlackBudget
 	chunks        atomic.Uint32 // logged so far
 
 	// Only whoever drives the run uses the rest.
@@ -82,6 +84,7 @@ type tally struct{ waited, cpu atomic.Int64 }
 type attempt struct {
 	*pb.Start
 	head, index uint64
+	began       time.Time
 	footprint   *pb.Footprint // for which it was started
 	handed      []*pb.Entry   // true at head
 }
@@ -160,7 +163,8 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 		return fenced(err)
 	}
 	r.tenant = settings.Tenants[r.spec.Tenant]
-	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, &pb.Accept{
+	slack := r.acceptSlack()
+	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, slack, &pb.Accept{
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
 		Summary: summary.Of(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
 		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
@@ -177,12 +181,14 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
 	r.tenants = settings.Tenants
 	r.Output.hide(secrets.Of(r.tenant))
+	r.slack.Start(r.host.Clock.Now())
 	r.begin(verdict, nil)
 	return nil
 }
 
 func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
 	next := &attempt{Start: response.Start, head: response.Head, index: response.Index, footprint: footprint, handed: response.Start.Files}
+	next.began = r.host.Clock.Now()
 	r.attempt.Store(next)
 	r.Output.begin(next.Attempt)
 }
@@ -224,6 +230,7 @@ var errFenced = errors.New("the cluster gave this worker up for lost")
 // A response's status is OK, CONFLICT, STAGE_AGAIN or SEARCH_AGAIN, and any other is an error.
 func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	request.Tenant = r.spec.Tenant
+	r.allowSlack(request)
 	request.Attempt = &pb.Attempt{Run: r.spec.Id, Serial: r.serial, Number: r.attempt.Load().Attempt, Incarnation: r.incarnation}
 	for {
 		response, err := r.host.Sequencer.Call(ctx, request)

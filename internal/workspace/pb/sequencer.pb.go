@@ -151,6 +151,8 @@ type Request struct {
 	Attempt *Attempt `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// For kill and configure, which close it, and for get_head, which only asks whether it is open.
 	Fence *Fence `protobuf:"bytes,30,opt,name=fence,proto3" json:"fence,omitempty"`
+	// How long the leader may defer the call, so that it shares a log entry with others.
+	SlackUs uint32 `protobuf:"varint,150,opt,name=slack_us,json=slackUs,proto3" json:"slack_us,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Accept
@@ -223,6 +225,13 @@ func (x *Request) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *Request) GetSlackUs() uint32 {
+	if x != nil {
+		return x.SlackUs
+	}
+	return 0
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -2846,11 +2855,12 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xa0\b\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xbc\b\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
-	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x124\n" +
+	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
+	"\bslack_us\x18\x96\x01 \x01(\rR\aslackUs\x124\n" +
 	"\x06accept\x18\x03 \x01(\v2\x1a.branchyard.cluster.AcceptH\x00R\x06accept\x121\n" +
 	"\x05check\x18\x04 \x01(\v2\x19.branchyard.cluster.CheckH\x00R\x05check\x127\n" +
 	"\areserve\x18\x05 \x01(\v2\x1b.branchyard.cluster.ReserveH\x00R\areserve\x124\n" +

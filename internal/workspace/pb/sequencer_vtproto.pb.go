@@ -31,6 +31,7 @@ func (m *Request) CloneVT() *Request {
 	r.Tenant = m.Tenant
 	r.Attempt = m.Attempt.CloneVT()
 	r.Fence = m.Fence.CloneVT()
+	r.SlackUs = m.SlackUs
 	if m.Call != nil {
 		r.Call = m.Call.(interface{ CloneVT() isRequest_Call }).CloneVT()
 	}
@@ -1010,6 +1011,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Fence.EqualVT(that.Fence) {
+		return false
+	}
+	if this.SlackUs != that.SlackUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2706,6 +2710,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SlackUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlackUs))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Fence != nil {
 		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
@@ -5485,6 +5496,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Fence.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SlackUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlackUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7423,6 +7437,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_AwaitLoss{AwaitLoss: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlackUs", wireType)
+			}
+			m.SlackUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlackUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13880,6 +13913,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_AwaitLoss{AwaitLoss: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlackUs", wireType)
+			}
+			m.SlackUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlackUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
