@@ -17,21 +17,22 @@ const (
 
 // The reasons that a receipt gives. A committed run has none.
 const (
-	ReasonExit        = "exit"         // aborted: the agent exited non-zero
-	ReasonConflict    = "conflict"     // aborted: it used up the attempts that the caller allowed
-	ReasonDryRun      = "dry_run"      // aborted: as asked
-	ReasonForbidden   = "forbidden"    // aborted: it asked for something outside its permissions
-	ReasonLimit       = "limit"        // aborted: its changes pass a stated limit
-	ReasonReadQuota   = "read_quota"   // aborted: it read more than its tenant may
-	ReasonCheckFailed = "check_failed" // aborted: a check exited non-zero
-	ReasonCannotStart = "cannot_start" // aborted: no such program, or no sandbox
-	ReasonAlreadyDone = "already_done" // aborted: another run has made this apply or revert
-	ReasonClosed      = "closed"       // aborted: its caller closed the open branch
-	ReasonKill        = "kill"         // killed: on request
-	ReasonTimeLimit   = "time_limit"   // killed
-	ReasonMemoryLimit = "memory_limit" // killed
-	ReasonWorkerLost  = "worker_lost"  // killed
-	ReasonFairness    = "fairness"     // killed: its reservation kept another tenant below its share
+	ReasonExit         = "exit"          // aborted: the agent exited non-zero
+	ReasonConflict     = "conflict"      // aborted: it used up the attempts that the caller allowed
+	ReasonDryRun       = "dry_run"       // aborted: as asked
+	ReasonForbidden    = "forbidden"     // aborted: it asked for something outside its permissions
+	ReasonLimit        = "limit"         // aborted: its changes pass a stated limit
+	ReasonReadQuota    = "read_quota"    // aborted: it read more than its tenant may
+	ReasonCheckFailed  = "check_failed"  // aborted: a check exited non-zero
+	ReasonCannotStart  = "cannot_start"  // aborted: no such program, or no sandbox
+	ReasonAlreadyDone  = "already_done"  // aborted: another run has made this apply or revert
+	ReasonClosed       = "closed"        // aborted: its caller closed the open branch
+	ReasonKill         = "kill"          // killed: on request
+	ReasonTimeLimit    = "time_limit"    // killed
+	ReasonMemoryLimit  = "memory_limit"  // killed
+	ReasonScratchLimit = "scratch_limit" // killed
+	ReasonWorkerLost   = "worker_lost"   // killed
+	ReasonFairness     = "fairness"      // killed: its reservation kept another tenant below its share
 )
 
 // DefaultTenant exists in every cluster.

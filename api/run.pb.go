@@ -125,7 +125,11 @@ type RunSpec struct {
 	// Six optimistic tries with no early stop, advancing snapshot or reservation: the yardstick for benchmarks.
 	PlainRetry bool `protobuf:"varint,17,opt,name=plain_retry,json=plainRetry,proto3" json:"plain_retry,omitempty"`
 	// Run the command as a dry run, and then apply its changes, all as this one run. Its run is left empty.
-	AutoApply     *Apply `protobuf:"bytes,85,opt,name=auto_apply,json=autoApply,proto3" json:"auto_apply,omitempty"`
+	AutoApply *Apply `protobuf:"bytes,85,opt,name=auto_apply,json=autoApply,proto3" json:"auto_apply,omitempty"`
+	// Limits of the run's own sandboxes, each at most its tenant's. Zero means the tenant's.
+	MemoryBytes   uint64 `protobuf:"varint,120,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	MaxProcesses  uint32 `protobuf:"varint,121,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
+	ScratchBytes  uint64 `protobuf:"varint,122,opt,name=scratch_bytes,json=scratchBytes,proto3" json:"scratch_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +295,27 @@ func (x *RunSpec) GetAutoApply() *Apply {
 		return x.AutoApply
 	}
 	return nil
+}
+
+func (x *RunSpec) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *RunSpec) GetMaxProcesses() uint32 {
+	if x != nil {
+		return x.MaxProcesses
+	}
+	return 0
+}
+
+func (x *RunSpec) GetScratchBytes() uint64 {
+	if x != nil {
+		return x.ScratchBytes
+	}
+	return 0
 }
 
 // Apply lands the kept changes of an ended run.
@@ -1169,7 +1194,7 @@ var File_branchyard_v1_run_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\n" +
-	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xf4\x04\n" +
+	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xe1\x05\n" +
 	"\aRunSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1194,7 +1219,10 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vplain_retry\x18\x11 \x01(\bR\n" +
 	"plainRetry\x123\n" +
 	"\n" +
-	"auto_apply\x18U \x01(\v2\x14.branchyard.v1.ApplyR\tautoApplyB\b\n" +
+	"auto_apply\x18U \x01(\v2\x14.branchyard.v1.ApplyR\tautoApply\x12!\n" +
+	"\fmemory_bytes\x18x \x01(\x04R\vmemoryBytes\x12#\n" +
+	"\rmax_processes\x18y \x01(\rR\fmaxProcesses\x12#\n" +
+	"\rscratch_bytes\x18z \x01(\x04R\fscratchBytesB\b\n" +
 	"\x06_stdin\"e\n" +
 	"\x05Apply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +

@@ -42,8 +42,8 @@ func (c *cluster) confineWorker(mebibytes int) {
 // Each of these takes $1 MiB, says so and keeps them.
 var hoards = map[string]string{
 	"processes": `dd if=/dev/zero count=1 bs=$1M status=none | (head -c 1 >/dev/null; echo held; sleep 600)`,
-	"scratch":   `head -c $1M /dev/zero >/tmp/hoard; echo held; sleep 600`,
-	"branches":  `for i in $(seq 32); do head -c 250000 /dev/zero >$i; done; head -c $(($1-8))M /dev/zero >/tmp/hoard; echo held; sleep 600`,
+	"scratch":   `head -c $1M /dev/zero >/dev/shm/hoard; echo held; sleep 600`,
+	"branches":  `for i in $(seq 32); do head -c 250000 /dev/zero >$i; done; head -c $(($1-8))M /dev/zero >/dev/shm/hoard; echo held; sleep 600`,
 }
 
 // openSmall starts a run that holds no memory yet, so the worker cannot know that it ought to wait.
@@ -99,7 +99,7 @@ func TestATenantThatFillsAWorkerLosesOnlyItsOwnRuns(t *testing.T) {
 			fill(alone, runs-6)
 			c.hoard("large", hoards["processes"], 300)
 			fill(runs-6, runs)
-			c.ok("branch", "exec", "small", "--", "sh", "-ec", "head -c 20M /dev/zero >/tmp/more; touch done")
+			c.ok("branch", "exec", "small", "--", "sh", "-ec", "head -c 20M /dev/zero >/dev/shm/more; touch done")
 			c.ok("branch", "commit", "small")
 			if !c.isLive("large") {
 				t.Fatalf("the modest tenant's run ended: %v", c.receipt("large"))
@@ -129,7 +129,7 @@ func TestRunsThatDoNotFitInMemoryWaitTheirTurn(t *testing.T) {
 	ids := make([]string, runs)
 	for i := range ids {
 		ids[i] = fmt.Sprint("agent-", i)
-		c.ok("run", "--detach", "--id", ids[i], "--", "sh", "-ec", "head -c 60M /dev/zero >/tmp/held; sleep 3; touch "+ids[i])
+		c.ok("run", "--detach", "--id", ids[i], "--", "sh", "-ec", "head -c 60M /dev/zero >/dev/shm/held; sleep 3; touch "+ids[i])
 	}
 	for _, id := range ids {
 		c.ok("receipt", "--wait", id)
@@ -153,24 +153,35 @@ func TestAClusterStartedFromALoginSessionHasCgroups(t *testing.T) {
 	if said := string(succeeds(session.CombinedOutput())(t)); strings.Contains(said, "cannot create cgroups") {
 		t.Error(said)
 	}
-	// Only a cgroup counts scratch files.
+	// Only a cgroup kills. Without one the allocation fails.
 	c.ok("tenant", "set", "small", "--memory", "128MiB")
-	c.try("run", "--tenant", "small", "--id", "large", "--", "sh", "-c", "head -c 200M /dev/zero >/tmp/hoard")
+	c.try("run", "--tenant", "small", "--id", "large", "--", "sh", "-c", "dd if=/dev/zero of=/dev/null count=1 bs=200M")
 	ended(t, c.receipt("large"), api.Killed, api.ReasonMemoryLimit)
 }
 
-// An agent can outlive the child that passed the limit, and then ask to commit half of its work.
-func TestAnAgentThatLostAChildForMemoryCannotSubmit(t *testing.T) {
+func TestWorkOutlivesACommandThatOutgrowsMemory(t *testing.T) {
 	needCgroups(t)
 	needTrueSizes(t)
-	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
-		t.Skip(err)
+	c := up(t, oneOfEach...)
+	c.ok("tenant", "set", "default", "--memory", "128MiB")
+	const hog = "dd if=/dev/zero of=/dev/null count=1 bs=400M"
+
+	c.ok("run", "--id", "goes-on", "--", "sh", "-c", hog+"; echo $? >code")
+	contains(t, c.ok("cat", "code"), "137")
+	said := c.try("logs", "goes-on")
+	contains(t, said.stdout+said.stderr, "killed for passing the run's memory limit")
+	c.try("run", "--id", "gives-up", "--", "sh", "-c", hog+" || exit 1")
+	ended(t, c.receipt("gives-up"), api.Aborted, api.ReasonExit)
+	c.try("run", "--id", "dies", "--", "sh", "-c", "exec "+hog)
+	ended(t, c.receipt("dies"), api.Killed, api.ReasonMemoryLimit)
+
+	for _, end := range []string{"commit", "close"} {
+		c.ok("branch", "open", "--id", end)
+		c.ok("branch", "exec", end, "--", "touch", end)
+		c.exits(137, "branch", "exec", end, "--", "sh", "-c", "exec "+hog)
+		c.ok("branch", "exec", end, "--", "test", "-e", end)
+		c.ok("branch", end, end)
 	}
-	c := up(t, "--workers", "1")
-	c.ok("tenant", "set", "small", "--memory", "128MiB")
-	const script = `touch half; dd if=/dev/zero of=/dev/null count=1 bs=400M; python3 -c "import branchyard; branchyard.Branch().$0()"`
-	for _, call := range []string{"submit", "submit_or_restart"} {
-		c.try("run", "--tenant", "small", "--id", call, "--", "sh", "-c", script, call)
-		ended(t, c.receipt(call), api.Killed, api.ReasonMemoryLimit)
-	}
+	c.ok("cat", "commit")
+	ended(t, c.receipt("close"), api.Aborted, api.ReasonClosed)
 }

@@ -9,8 +9,11 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -83,11 +86,20 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 		limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize))
 }
 
-// checkTimeout rests on a setting that can change, so the run that it rejects may have been accepted before.
-func checkTimeout(spec *api.RunSpec, tenant *api.Tenant) error {
+// checkLimits rests on settings that can change, so the run that it rejects may have been accepted before.
+func checkLimits(spec *api.RunSpec, tenant *api.Tenant) error {
 	longest := cmp.Or(time.Duration(tenant.MaxTimeoutMs)*time.Millisecond, limits.MaxTimeout)
 	if timeout := time.Duration(spec.TimeoutMs) * time.Millisecond; timeout > longest {
 		return invalid("the time limit %v is over the %v that the tenant %q may ask for", timeout, longest, tenant.Name)
+	}
+	const over = "the %s limit %v is over the %v that the tenant %q may ask for"
+	switch most := access.SandboxLimits(tenant, nil); {
+	case spec.MemoryBytes > most.MemoryBytes:
+		return invalid(over, "memory", humanize.IBytes(spec.MemoryBytes), humanize.IBytes(most.MemoryBytes), tenant.Name)
+	case spec.ScratchBytes > most.ScratchBytes:
+		return invalid(over, "scratch", humanize.IBytes(spec.ScratchBytes), humanize.IBytes(most.ScratchBytes), tenant.Name)
+	case spec.MaxProcesses > most.Processes:
+		return invalid(over, "process", spec.MaxProcesses, most.Processes, tenant.Name)
 	}
 	return nil
 }

@@ -49,8 +49,8 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
 		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(goruntime.Socket(connection)) },
-		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered, Limited: c.Limited,
-		Limits: sandbox.Limits{MemoryBytes: c.Tenant.MemoryBytes, Processes: c.Tenant.MaxProcesses, ScratchBytes: c.Tenant.ScratchBytes},
+		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
+		Limits: c.Limits,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
 	command.Layer, _ = c.Cache.(*buildcache.Layer)
@@ -74,7 +74,10 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	if errors.Is(err, sandbox.ErrCannotStart) {
 		err = cannotStart{err}
 	}
-	return lifecycle.Exit{Code: result.ExitCode, OutOfMemory: result.OutOfMemory, Evicted: result.Evicted, CPU: result.CPU}, err
+	return lifecycle.Exit{
+		Code: result.ExitCode, CPU: result.CPU,
+		OutOfMemory: result.OutOfMemory, Evicted: result.Evicted, ScratchFull: result.ScratchFull,
+	}, err
 }
 
 func (m machine) NewCheckCache(tenant *api.Tenant, key string) (lifecycle.CheckCache, error) {

@@ -16,10 +16,11 @@ from .campaign import Campaign, CampaignRun, CampaignStatus, encode_runs
 from .errors import BranchEnded, ClusterError, NeedsRepair, OutcomeUnknown, Refused
 from .execution import Completed, Execution, Listener
 from .receipt import Conflict, Receipt
+from .sandbox import Sandbox
 from .transport import Transport
 
 __all__ = ["BranchEnded", "Campaign", "CampaignStatus", "Cluster", "ClusterError", "Completed", "Conflict",
-           "NeedsRepair", "OpenBranch", "OutcomeUnknown", "Receipt", "Refused", "Run"]
+           "NeedsRepair", "OpenBranch", "OutcomeUnknown", "Receipt", "Refused", "Run", "Sandbox"]
 
 # A list is a program and its arguments. A string is given to `sh -c`.
 Command = str | Sequence[str]
@@ -131,25 +132,26 @@ class Cluster:
               env: Mapping[str, str] | None = None, stdin: bytes | None = None, timeout: float = 0,
               max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
               socket_only: bool = False, queue: bool = False, auto_apply: bool = False,
-              depends: Sequence[str] = (), check: Command = ()) -> Run:
+              depends: Sequence[str] = (), check: Command = (), sandbox: Sandbox = Sandbox()) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
         return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run) | {
             "autoApply": _auto_apply(auto_apply, depends, check),
             "command": _argv(command), "socketOnly": socket_only,
             "stdin": None if stdin is None else base64.b64encode(stdin).decode(),
-        }, queue)
+        } | sandbox.to_json(), queue)
 
     def start_campaign(self, name: str, runs: Iterable[CampaignRun], *, parallel: int | None = None, tenant: str = "",
                        message: str = "", env: Mapping[str, str] | None = None, timeout: float = 0,
                        max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
                        socket_only: bool = False, auto_apply: bool = False, depends: Sequence[str] = (),
-                       check: Command = ()) -> Campaign:
+                       check: Command = (), sandbox: Sandbox = Sandbox()) -> Campaign:
         """Queue those of some runs that a campaign does not have yet: all of them, or none. It is safe to repeat.
 
         The options apply to each run. An error about one run gives its position, counted from 1, as a line number.
         """
         defaults = _agent("", tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
         defaults["autoApply"] = _auto_apply(auto_apply, depends, check)
+        defaults |= sandbox.to_json()
         self.call("StartCampaign", {"name": name, "defaults": defaults | {"socketOnly": socket_only},
                                     "linesGzip": encode_runs(runs), "parallel": parallel})
         return self.campaign(name, tenant=tenant)
@@ -165,17 +167,17 @@ class Cluster:
 
     def open(self, *, id: str = "", tenant: str = "", message: str = "", env: Mapping[str, str] | None = None,
              timeout: float = 0, max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (),
-             dry_run: bool = False) -> OpenBranch:
+             dry_run: bool = False, sandbox: Sandbox = Sandbox()) -> OpenBranch:
         """Start a run that waits for commands. Opening an id again returns the same branch."""
         spec = _agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
-        return OpenBranch(self, self._start(spec | {"open": True}).id)
+        return OpenBranch(self, self._start(spec | sandbox.to_json() | {"open": True}).id)
 
     def apply(self, run: str, *, id: str = "", tenant: str = "", message: str = "",
               depends: Sequence[str] = (), check: Command = (), reserve: Sequence[str] = (),
-              repair: Command = ()) -> Run:
+              repair: Command = (), sandbox: Sandbox = Sandbox()) -> Run:
         """Start a run that lands the changes that an ended run kept."""
         return self._start({"id": id, "tenant": tenant, "message": message, "reserve": _patterns(reserve),
-                            "repairCommand": _argv(repair),
+                            "repairCommand": _argv(repair), **sandbox.to_json(),
                             "apply": {"run": run, "depends": _patterns(depends), "check": _argv(check)}})
 
     def revert(self, run: str, *, id: str = "", message: str = "") -> Run:

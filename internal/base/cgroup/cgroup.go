@@ -33,6 +33,8 @@ type Tree struct {
 	openTops map[string]*os.File
 	// census is nil under version 2, and on a kernel without taskstats.
 	census *census
+	// cpuList is the result of ownCPUList.
+	cpuList string
 	// tenantTasks bounds the threads of all of one tenant's sandboxes.
 	tenantTasks uint64
 

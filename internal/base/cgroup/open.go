@@ -40,6 +40,7 @@ func (t *Tree) open() (err error) {
 		}
 	} else {
 		t.census, _ = openCensus() // without one, Runnable does as under version 2
+		t.cpuList = ownCPUList()
 	}
 	made := map[string]*os.File{}
 	for _, controller := range controllers {

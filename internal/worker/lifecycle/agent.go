@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strconv"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 // runAgent returns nil if the agent wants its changes to land, or has landed them.
@@ -57,11 +59,16 @@ func (s *session) agentFailed(err error) error {
 	return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonExit, exitCode: 1, detail: sentence(err)})
 }
 
+// killedCode is the exit code of a program that got SIGKILL.
+const killedCode = 137
+
+const lostProcessNote = "branchyard: a process was killed for passing the run's memory limit\n"
+
 // runCommand runs a program in a sandbox, and returns its exit code.
 func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (int, error) {
 	command := &Command{
 		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Cache: s.cache, Socket: socket{s.branch, s},
-		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true),
+		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true), Limits: access.SandboxLimits(s.tenant, s.asked()),
 		Env: slices.Concat(env, s.tenant.Secrets, []string{
 			agent.RunVariable + "=" + s.spec.Id,
 			agent.TenantVariable + "=" + s.spec.Tenant,
@@ -86,11 +93,13 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	defer stopAgent()
 	s.stopAgent = stopAgent
 	command.Metered = func(used func() time.Duration) { s.agentCPU = used }
-	command.Limited = func(outOfMemory func() (bool, error)) { s.agentOOM = outOfMemory }
 	command.Streaming = s.Output.setCatchUp
 	exit, err := s.machine.Run(ctx, command)
-	s.agentCPU, s.agentOOM = nil, nil
+	s.agentCPU = nil
 	s.tally.cpu.Add(int64(exit.CPU))
+	if exit.OutOfMemory && !exit.Evicted {
+		_, _ = io.WriteString(command.Stderr, lostProcessNote) // the run's log takes every write
+	}
 	s.Output.flush()
 	switch {
 	case s.submitting.Swap(false):
@@ -99,19 +108,12 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		return 0, context.Cause(s.ctx)
 	case exit.Evicted:
 		return 0, errEvicted
-	case exit.OutOfMemory:
+	case exit.OutOfMemory && exit.Code == killedCode && err == nil:
 		return 0, errOutOfMemory
+	case exit.ScratchFull != nil:
+		return 0, &ending{outcome: api.Killed, reason: api.ReasonScratchLimit, detail: sentence(exit.ScratchFull)}
 	case errors.Is(err, ErrCannotStart):
 		return 0, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, exitCode: 127, detail: sentence(err)}
 	}
 	return exit.Code, err
-}
-
-// outOfMemory reports whether the running program has lost a process for memory. Its exit will then say so.
-func (s *session) outOfMemory() bool {
-	if s.agentOOM == nil {
-		return false
-	}
-	passed, _ := s.agentOOM() // the sandbox reports an error when it ends
-	return passed
 }

@@ -26,6 +26,8 @@ type check struct {
 	argv, env []string
 	// ofRule is the command as a merge rule names it, if it is one of those.
 	ofRule string
+	// own is set if the caller chose it.
+	own bool
 }
 
 // checksToRun returns the checks that the branch must pass, in order.
@@ -40,10 +42,18 @@ func (s *session) checksToRun() ([]check, error) {
 	}
 	own, required := s.checks()
 	return slices.DeleteFunc(append(checks,
-		check{what: "The check", argv: own, env: s.spec.Env},
+		check{what: "The check", argv: own, env: s.spec.Env, own: true},
 		// It runs last and without the caller's environment, so that the caller can neither undo nor sway it.
 		check{what: "The tenant's required check", argv: required},
 	), func(c check) bool { return len(c.argv) == 0 }), err
+}
+
+// asked returns the request that chooses a command's sandbox, or nil if only the tenant's settings may.
+func (s *session) asked() *api.RunSpec {
+	if s.imposed {
+		return nil
+	}
+	return s.spec
 }
 
 // land takes the agent's finished work through the checks to a commit. Its result is as submit's, and a conflict is the agent's.
@@ -84,7 +94,7 @@ var errCheckAgain = errors.New("the checks run again")
 // checkAndSubmit runs the first of the checks on what the session before would land, then the rest, and submits the result.
 func (s *session) checkAndSubmit(before *session, checks []check, staged func()) error {
 	defer before.watch.pause()()
-	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused()}
+	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !checks[0].own}
 	c.ctx, c.stop = context.WithCancelCause(s.ctx)
 	defer c.stop(nil)
 	guard := c.guard()

@@ -38,7 +38,7 @@ var (
 	errKilled = &ending{outcome: api.Killed, reason: api.ReasonKill,
 		detail: "It was killed on request. Nothing that it did was kept."}
 	errOutOfMemory = &ending{outcome: api.Killed, reason: api.ReasonMemoryLimit,
-		detail: "It passed its tenant's memory limit, or its tenant's runs together passed their share of its worker's memory. The operator can raise the limit with `branchyard tenant set`."}
+		detail: "It passed its memory limit, or its tenant's runs together passed their share of its worker's memory. The operator can raise the limit with `branchyard tenant set`."}
 	errEvicted = &ending{outcome: api.Killed, reason: api.ReasonMemoryLimit,
 		detail: "Its worker was short of memory, its tenant held the most there for its weight, and this was the tenant's largest run. Run fewer at once, or add workers."}
 )

@@ -43,9 +43,6 @@ func (o *Open) Inherited() *api.BranchConflict {
 	return o.conflict(*o.session.stale.Load())
 }
 
-// OutOfMemory reports whether the sandbox has lost a process for memory.
-func (o *Open) OutOfMemory() bool { return o.session.outOfMemory() }
-
 // Commit tries to land the branch, and returns what must be repaired first. If that is nil, the supervisor is being stopped.
 func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 	s := o.session

@@ -23,6 +23,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
@@ -99,6 +100,7 @@ type Command struct {
 	Stdin          []byte
 	Stdout, Stderr io.Writer
 	Tenant         *api.Tenant
+	Limits         limits.Sandbox
 	// Mount is nil if the program needs only the socket.
 	Mount  *branch.Branch
 	Socket Socket
@@ -108,8 +110,6 @@ type Command struct {
 	Open *Open
 	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.
 	Metered func(used func() time.Duration)
-	// Limited is given, likewise, a way to ask whether one of the program's processes has been ended for memory.
-	Limited func(outOfMemory func() (bool, error))
 	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.
 	Streaming func(catchUp func())
 }
@@ -134,7 +134,8 @@ type Socket interface {
 // Exit says how a command ended.
 type Exit struct {
 	Code        int
-	OutOfMemory bool
-	Evicted     bool // to leave memory for others
+	OutOfMemory bool  // one of its processes was killed for memory
+	Evicted     bool  // to leave memory for others
+	ScratchFull error // why it was ended for its temporary files, if it was
 	CPU         time.Duration
 }

@@ -194,10 +194,6 @@ var errSubmitting = fmt.Errorf("the branch is being submitted already: %w", sysc
 // the next attempt and says whether the agent has work to do. In every other case the agent is stopped,
 // and whoever plays the session takes over.
 func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, err error) {
-	if s.outOfMemory() {
-		s.stopAgent()
-		return false, nil
-	}
 	if !s.submitting.CompareAndSwap(false, true) {
 		return false, errSubmitting
 	}

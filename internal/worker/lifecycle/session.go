@@ -42,7 +42,8 @@ type session struct {
 	stopAgent context.CancelFunc
 	verdict   error
 	agentCPU  func() time.Duration // of the program that is running, if one is
-	agentOOM  func() (bool, error) // likewise
+	// imposed is set for a check that the caller did not choose.
+	imposed bool
 
 	effects    *branch.Effects // set once the current attempt is sealed
 	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns

@@ -85,7 +85,7 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 	}
 	b.link = l
 	b.notify()
-	for b.await(l.ctx, func() bool { return b.pending != nil || b.closed }) && l.ctx.Err() == nil && !l.enforceMemory() {
+	for b.await(l.ctx, func() bool { return b.pending != nil || b.closed }) && l.ctx.Err() == nil {
 		if b.pending == nil {
 			l.stop()
 			return true
@@ -104,15 +104,6 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 	return false
 }
 
-// enforceMemory ends a sandbox that has passed its memory limit, as any run's would be, and reports whether it did.
-func (l *link) enforceMemory() bool {
-	passed := l.open.OutOfMemory()
-	if passed {
-		l.stop()
-	}
-	return passed
-}
-
 // listen hears of commands' exits, until the connection ends or has anything else.
 func (b *Branch) listen(l *link) {
 	for reports := bufio.NewReader(l.conn); ; {
@@ -120,7 +111,6 @@ func (b *Branch) listen(l *link) {
 		if err != nil || len(report) != 3 || string(report[0]) != supervisor.Exited {
 			return
 		}
-		l.enforceMemory()
 		code, _ := strconv.ParseUint(string(report[2]), 10, 8) // it is the sandbox's word anyway
 		b.update(func() {
 			if c := b.commands[string(report[1])]; c != nil && c.process != nil && c.process.code == nil {

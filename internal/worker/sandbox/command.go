@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // Command is one program to run, and everything that it may reach.
@@ -36,8 +37,6 @@ type Command struct {
 	Started func(Probe)
 	// Metered, if set, is called then too. Until the command ends, used returns its CPU time so far.
 	Metered func(used func() time.Duration)
-	// Limited, if set, is called then too. Until the command ends, outOfMemory says what its Result would.
-	Limited func(outOfMemory func() (bool, error))
 
 	// Tenant names the CPU group and the build cache.
 	Tenant string
@@ -61,14 +60,7 @@ type Probe interface {
 }
 
 // Limits bounds one command. A zero field means its default in package limits.
-type Limits struct {
-	// MemoryBytes covers all of the command's processes and its scratch files.
-	MemoryBytes uint64
-	// Processes counts threads too.
-	Processes uint32
-	// ScratchBytes covers /tmp, HOME and /dev/shm together.
-	ScratchBytes uint64
-}
+type Limits = limits.Sandbox
 
 // Result says how a command ended.
 type Result struct {
@@ -80,6 +72,8 @@ type Result struct {
 	OutOfMemory bool
 	// Evicted is true, along with OutOfMemory, if the worker ended it to leave memory for others.
 	Evicted bool
+	// ScratchFull says why the worker ended it for its temporary files, if it did.
+	ScratchFull error
 	// CPU is what its processes used.
 	CPU time.Duration
 }

@@ -127,6 +127,10 @@ func TestHostFilesAreOutOfReach(t *testing.T) {
 		refused(t, runner, shell(`cat "$1"`, path), "No such file")
 	}
 	known := append([]string{"/.branchyard", "/cache", "/dev", "/etc", "/proc", "/run", "/tmp", "/workspace"}, confine.SystemFolders...)
+	const usual = "/home /media /mnt /opt /root /srv /sys /var"
+	known = append(known, strings.Fields(usual)...)
+	expect(t, runner, shell("/usr/bin/find "+usual+" -path /sys/fs/cgroup -prune -o -type f -printf '%f\\n' | sort"),
+		"online\npossible\npresent")
 	_, listing := run(t, runner, shell("ls -A /"))
 	for name := range strings.FieldsSeq(listing) {
 		if !slices.Contains(known, "/"+name) {
@@ -134,7 +138,7 @@ func TestHostFilesAreOutOfReach(t *testing.T) {
 		}
 	}
 	// The sandbox's /proc covers the launcher's.
-	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort | tr '\n' ' '`), "/cache /dev/pts /proc /run /tmp")
+	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort | tr '\n' ' '`), "/cache /dev/pts /home/agent /proc /run /tmp")
 	refused(t, runner, shell("touch /workspace/file"), "Read-only")
 }
 

@@ -27,6 +27,8 @@ var defaultEnvironment = []string{
 	// Otherwise Claude Code would search with an rg, a grep and a find of its own, which read every file.
 	"USE_BUILTIN_RIPGREP=0",
 	"CLAUDE_ENV_FILE=" + confine.UnshadowScript,
+	// LeakSanitizer needs ptrace, and without it fails every program as it exits.
+	"ASAN_OPTIONS=detect_leaks=0",
 }
 
 // ownHosts are the names of the sandbox's own loopback. Only some programs understand a range, so the usual address is also spelt out.
@@ -36,6 +38,7 @@ var proxyEnvironment = []string{
 	"HTTPS_PROXY=http://" + confine.ProxyAddress, "https_proxy=http://" + confine.ProxyAddress,
 	"NO_PROXY=" + ownHosts, "no_proxy=" + ownHosts,
 	"NODE_USE_ENV_PROXY=1", // otherwise Node's fetch ignores the rest
+	"JAVA_TOOL_OPTIONS=" + javaProxyOptions,
 }
 
 // goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too
@@ -50,6 +53,11 @@ func goCacheEnvironment(command *Command) []string {
 	}
 	return []string{"GOCACHE=" + direct, "GOCACHEPROG=" + confine.GoCacheProgram + " " + shared + " " + rand.Text()}
 }
+
+// javaProxyOptions say the same to the JVM, which reads no variable about proxies. The last is for Maven 3.9 and later.
+var javaProxyOptions = "-Dhttps.proxyHost=" + strings.Replace(confine.ProxyAddress, ":", " -Dhttps.proxyPort=", 1) +
+	" -Dhttp.nonProxyHosts=localhost|*.localhost|sandbox|127.*|0.0.0.0|[::1]" +
+	" -Daether.connector.http.useSystemProperties=true"
 
 // environment returns the program's variables, each name once with its last value.
 func environment(command *Command) []string {

@@ -41,20 +41,31 @@ func scratchID(t *testing.T, runner *Runner) string {
 }
 
 func TestScratchIsRenewedOnlyAfterAChange(t *testing.T) {
+	t.Run("in memory", func(t *testing.T) { testRenewal(t, 1<<20) })
+	t.Run("on disk", func(t *testing.T) { testRenewal(t, 1<<40) })
+}
+
+func testRenewal(t *testing.T, scratchBytes uint64) {
+	shell := func(script string) *Command {
+		command := shell(script)
+		command.Limits.ScratchBytes = scratchBytes
+		return command
+	}
 	runner := newRunner(t, Options{})
 	const look = `find /tmp "$HOME" /dev/shm/ "$BRANCHYARD_SOCKET" -newermt 2001-01-01 -printf '%p %m '; branchyard dial unix "$BRANCHYARD_SOCKET"`
 	_, fresh := run(t, runner, shell(look))
+	renewedSince := func(id string) bool { return scratchID(t, runner) != id || longestIdle(runner).exited.UsedTemporary }
 	for _, change := range []string{
 		`touch /tmp/a`, `mkdir "$HOME/a"`, `ln -s a /dev/shm/a`, `touch /tmp/a; rm /tmp/a`, `chmod 0 /tmp`, `touch -d @5 "$HOME"`,
 		`chmod 0 "$BRANCHYARD_SOCKET"`, `branchyard label /dev/shm/`,
 	} {
 		before := scratchID(t, runner)
 		expect(t, runner, shell(look), fresh)
-		if scratchID(t, runner) != before {
+		if renewedSince(before) {
 			t.Fatal("looking at the scratch space had it renewed")
 		}
 		expect(t, runner, shell(change), "")
-		if scratchID(t, runner) == before {
+		if !renewedSince(before) {
 			t.Errorf("the scratch space was kept after %s", change)
 		}
 	}

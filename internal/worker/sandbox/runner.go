@@ -23,6 +23,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
 )
 
 const (
@@ -42,13 +43,16 @@ type Options struct {
 
 // Runner runs commands in sandboxes. It is safe for concurrent use.
 type Runner struct {
-	log      *slog.Logger
-	spare    string
-	groups   *cgroup.Tree
-	caches   *buildcache.Caches
-	paces    sync.Map // of *allocationPace, by tenant
-	launcher launcher
-	pool     pool
+	log    *slog.Logger
+	spare  string
+	groups *cgroup.Tree
+	caches *buildcache.Caches
+	disk   *tempdisk.Disk
+	// packagedSettings returns the folder for confine.Setup's field of that name.
+	packagedSettings func() string
+	paces            sync.Map // of *allocationPace, by tenant
+	launcher         launcher
+	pool             pool
 
 	// ctx ends when the runner is closed.
 	ctx     context.Context
@@ -74,6 +78,11 @@ func NewRunner(options Options) (*Runner, error) {
 	if err := os.MkdirAll(r.spare, 0o700); err != nil {
 		return nil, err
 	}
+	if r.disk, err = tempdisk.Open(filepath.Join(filepath.Dir(r.caches.Dir), "scratch")); err != nil {
+		return nil, err
+	}
+	r.packagedSettings = sync.OnceValue(r.copyPackagedSettings)
+	r.sweeper.Go(func() { r.packagedSettings() })
 	if !options.NoCgroups {
 		if groups, err := cgroup.New(); err != nil {
 			r.log.Warn("tenants' CPU is not weighted, and memory is limited only per process", "error", err)
@@ -85,6 +94,7 @@ func NewRunner(options Options) (*Runner, error) {
 	r.ctx, r.close = context.WithCancel(context.Background())
 	r.sweeper.Go(func() { r.repeat(r.sweepPool) })
 	r.sweeper.Go(func() { r.repeat(r.maintainCaches) })
+	r.sweeper.Go(func() { r.repeat(r.disk.Enforce) })
 	return r, nil
 }
 
@@ -114,20 +124,22 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if s.cpuBefore = s.group.Used(); command.Started != nil {
 		command.Started(s.group)
 	}
-	if command.Limited != nil {
-		command.Limited(s.group.OutOfMemory)
-	}
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
 	}
+	unwatch := s.watchTemporary(cancel)
 	result, err := s.run(ctx, command)
+	unwatch()
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)
 	}
 	leaveCache()
 	go r.release(s, err == nil && !result.OutOfMemory && command.Layer == nil)
-	if cause := context.Cause(ctx); result.Killed && errors.Is(cause, buildcache.ErrFull) {
+	switch cause := context.Cause(ctx); {
+	case result.Killed && errors.Is(cause, buildcache.ErrFull):
 		return result, cause
+	case result.Killed && errors.Is(cause, tempdisk.ErrFull):
+		result.ScratchFull = cause
 	}
 	return result, err
 }
@@ -148,6 +160,7 @@ func (r *Runner) Close() error {
 	r.pool.evict(func(*sandbox) bool { return true })
 	r.launcher.stop()
 	r.caches.Close()
+	r.disk.Close()
 	return r.groups.Close()
 }
 

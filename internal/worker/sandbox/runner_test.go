@@ -219,6 +219,24 @@ func BenchmarkTrue(b *testing.B) {
 	}
 }
 
+func BenchmarkTemporaryFile(b *testing.B) {
+	runner := newRunner(b, Options{})
+	for b.Loop() {
+		run(b, runner, &Command{Argv: []string{"touch", "/tmp/a"}})
+	}
+}
+
+func BenchmarkReplacedSandbox(b *testing.B) {
+	runner := newRunner(b, Options{})
+	for b.Loop() {
+		s, err := runner.create(shapeOf(&Command{}))
+		if err != nil {
+			b.Fatal(err)
+		}
+		runner.discard(s)
+	}
+}
+
 // BenchmarkNewSandbox also reports the memory that an init has to itself while the others live.
 func BenchmarkNewSandbox(b *testing.B) {
 	runner := newRunner(b, Options{})

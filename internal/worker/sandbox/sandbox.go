@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -31,12 +31,7 @@ type shape struct {
 func shapeOf(command *Command) shape {
 	return shape{
 		tenant: command.Tenant, rootfs: command.Rootfs, mount: command.Branch != nil, proxy: command.Proxy != nil,
-		layer: command.Layer,
-		limits: Limits{
-			MemoryBytes:  cmp.Or(command.Limits.MemoryBytes, limits.DefaultMemoryBytes),
-			Processes:    cmp.Or(command.Limits.Processes, limits.DefaultProcesses),
-			ScratchBytes: cmp.Or(command.Limits.ScratchBytes, limits.DefaultScratchBytes),
-		},
+		layer: command.Layer, limits: command.Limits.OrDefaults(),
 	}
 }
 
@@ -61,6 +56,8 @@ type sandbox struct {
 	// cache is the folder that it has mounted, and cpuBefore what its group had used when the command began.
 	cache     os.FileInfo
 	cpuBefore time.Duration
+	// temporary is nil if all of its scratch space is in memory.
+	temporary *tempdisk.Folders
 	// files lends descriptors to its connections.
 	files *pool
 	// exited is how the last command ended.
@@ -69,9 +66,9 @@ type sandbox struct {
 
 // create makes a sandbox and waits until it is ready. The error is ENOMEM if its tenant has no room for one.
 func (r *Runner) create(shape shape) (*sandbox, error) {
-	setup := confine.Setup{Spare: r.spare, Features: confine.Features{
+	setup := confine.Setup{Spare: r.spare, PackagedSettings: r.packagedSettings(), Features: confine.Features{
 		Mount: shape.mount, Proxy: shape.proxy, HoldAllocations: confine.CanHoldCalls(),
-		ScratchBytes: shape.limits.ScratchBytes,
+		ScratchBytes: scratchInMemory(shape.limits),
 		FileBytes:    max(shape.limits.ScratchBytes, limits.FileSize) + 1, // those limits give the clearer errors
 		Processes:    uint64(shape.limits.Processes) + 1,                  // init
 	}}
@@ -100,12 +97,16 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		return nil, err
 	}
 	s.setup.JoinFiles, s.setup.Group = s.group.JoinFiles(), s.group.Folder()
+	s.setup.GroupViews = s.group.Views()
+	if err := s.makeTemporary(r.disk); err != nil {
+		return nil, errors.Join(err, s.group.Remove())
+	}
 	// A launcher that dies takes the requests in its queue with it. The next request starts another.
 	if err = s.launch(&r.launcher); errors.Is(err, io.EOF) {
 		err = s.launch(&r.launcher)
 	}
 	if err != nil {
-		return nil, errors.Join(s.explain(err), s.group.Remove())
+		return nil, errors.Join(s.explain(err), s.group.Remove(), s.dropTemporary())
 	}
 	if err := s.setUp(); err != nil {
 		defer r.discard(s)
@@ -193,11 +194,16 @@ func (s *sandbox) clean() (err error) {
 	if s.exited.UsedNamespaces {
 		return errors.New("the sandbox's network or IPC namespace was used")
 	}
-	if s.heldCalls != nil || !s.setup.HoldAllocations {
+	if s.mayHaveSentDescriptors() {
 		return errors.New("another sandbox may have been sent a descriptor that leads into this one")
 	}
 	if s.device != nil {
 		if err := s.device.Sweep(); err != nil {
+			return err
+		}
+	}
+	if s.exited.UsedTemporary {
+		if err := s.temporary.Reset(); err != nil {
 			return err
 		}
 	}
@@ -212,6 +218,10 @@ func (s *sandbox) clean() (err error) {
 		return err
 	}
 	return s.awaitReady()
+}
+
+func (s *sandbox) mayHaveSentDescriptors() bool {
+	return s.heldCalls != nil || !s.setup.HoldAllocations
 }
 
 func (s *sandbox) awaitReady() error {
@@ -258,5 +268,5 @@ func (s *sandbox) destroy() error {
 	if s.device != nil {
 		s.device.Close()
 	}
-	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.group.Remove())
+	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.dropTemporary(), s.group.Remove())
 }

@@ -2,6 +2,7 @@
 package limits
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -37,9 +38,28 @@ const (
 const (
 	DefaultMemoryBytes  = 4 << 30
 	DefaultProcesses    = 1024
-	DefaultScratchBytes = 2 << 30
+	DefaultScratchBytes = 16 << 30
 	DefaultCacheBytes   = 4 << 30
 )
+
+// Sandbox bounds one command.
+type Sandbox struct {
+	// MemoryBytes covers all of the command's processes, and those of its files that are in memory.
+	MemoryBytes uint64
+	// Processes counts threads too.
+	Processes uint32
+	// ScratchBytes covers its temporary files and its home.
+	ScratchBytes uint64
+}
+
+// OrDefaults puts the default in place of each zero.
+func (s Sandbox) OrDefaults() Sandbox {
+	return Sandbox{
+		MemoryBytes:  cmp.Or(s.MemoryBytes, DefaultMemoryBytes),
+		Processes:    cmp.Or(s.Processes, DefaultProcesses),
+		ScratchBytes: cmp.Or(s.ScratchBytes, DefaultScratchBytes),
+	}
+}
 
 // Time limits of one attempt.
 const (

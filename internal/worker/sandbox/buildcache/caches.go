@@ -130,10 +130,11 @@ func (c *Caches) Shared(tenant string) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	path := c.sharedPath(tenant)
-	return path, makeForAgents(path)
+	return path, MakeForAgents(path)
 }
 
-func makeForAgents(path string) error {
+// MakeForAgents makes a folder that sandboxes' programs own.
+func MakeForAgents(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil || os.Geteuid() != 0 {
 		return err
 	}

@@ -52,7 +52,7 @@ type Layer struct {
 func (c *Caches) NewLayer(tenant string, limit uint64, key string) (*Layer, error) {
 	path := c.temporaryPath()
 	l := &Layer{Upper: filepath.Join(path, "upper"), Work: filepath.Join(path, "work"), caches: c}
-	if err := cmp.Or(makeForAgents(l.Upper), os.Mkdir(l.Work, 0o700)); err != nil {
+	if err := cmp.Or(MakeForAgents(l.Upper), os.Mkdir(l.Work, 0o700)); err != nil {
 		return nil, errors.Join(err, Remove(path))
 	}
 	c.mu.Lock()

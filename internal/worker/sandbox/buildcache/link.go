@@ -33,7 +33,7 @@ type source struct {
 // link returns a new folder that has the files of a source, as hard links.
 func (c *Caches) link(from source) (string, error) {
 	path := c.temporaryPath()
-	err := makeForAgents(path)
+	err := MakeForAgents(path)
 	var to *os.Root
 	if err == nil {
 		to, err = os.OpenRoot(path)

@@ -23,6 +23,16 @@ func Remove(folder string) error {
 	return cmp.Or(empty(top), os.Remove(folder))
 }
 
+// Empty is Remove for what a folder holds.
+func Empty(folder string) error {
+	top, err := openTop(folder)
+	if err != nil {
+		return err
+	}
+	defer top.Close()
+	return empty(top)
+}
+
 // openTop opens a cache. Agents may be changing it meanwhile, so every step goes through an os.Root, which no
 // symbolic link can lead out of.
 func openTop(folder string) (*os.Root, error) {

@@ -14,15 +14,7 @@ func openCache(setup *Setup) (fd int, err error) {
 		}
 		return fd, nil
 	}
-	const flags = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_RECURSIVE
-	if fd, err = unix.OpenTree(unix.AT_FDCWD, setup.Cache, flags); err == nil {
-		restrictions := &unix.MountAttr{Attr_set: readOnly &^ unix.MOUNT_ATTR_RDONLY, Propagation: unix.MS_PRIVATE}
-		err = unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, restrictions)
-	}
-	if err != nil {
-		return fd, fmt.Errorf("mount %s (this needs Linux 5.14 or later): %w", setup.Cache, err)
-	}
-	return fd, nil
+	return cloneMount(setup.Cache, writable)
 }
 
 func openOverlay(setup *Setup) (int, error) {

@@ -39,7 +39,7 @@ const launcherName = "branchyard-launcher"
 // Where things are in a sandbox.
 const (
 	Workspace    = "/workspace"
-	Home         = "/run/home"
+	Home         = "/home/agent"
 	Cache        = "/cache"
 	SocketPath   = "/run/branchyard.sock"
 	BinaryDir    = "/.branchyard/bin"

@@ -8,10 +8,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// One tmpfs holds everything that a command may write outside its workspace and cache.
+// TemporaryFolders are the part of the scratch space that can be on the worker's disk.
+var TemporaryFolders = []string{"/tmp", Home}
+
+// inMemory has the folder that stands behind each of those otherwise.
+var inMemory = []string{scratch + "/tmp", scratch + "/home"}
+
+// One tmpfs holds the rest of what a command may write outside its workspace and cache.
 const (
 	scratch      = "/run"
-	temporary    = scratch + "/tmp"
 	sharedMemory = scratch + "/shm"
 )
 
@@ -21,8 +26,8 @@ const fuseAdvice = "load the fuse module and let the worker's user open the devi
 	"--device /dev/fuse for a container), or run the agent socket-only"
 
 // furnish makes new scratch space. It opens the socket's listener as descriptor 0, then the proxy's if the sandbox has one.
-func (p *plan) furnish(features *Features) {
-	p.mountScratch(features.ScratchBytes)
+func (p *plan) furnish(features *Features, onDisk bool) {
+	p.mountScratch(features.ScratchBytes, onDisk)
 	p.listen(0, unix.AF_UNIX, []byte(SocketPath))
 	p.giveToAgent(SocketPath)
 	if features.Proxy {
@@ -44,22 +49,35 @@ func (p *plan) attachWorkspace() {
 const used = "/.branchyard/used"
 
 // clear undoes furnish.
-func (p *plan) clear() {
+func (p *plan) clear(onDisk bool) {
+	if onDisk {
+		p.add("unmount "+scratch, unix.SYS_UMOUNT2, scratch, unix.MNT_DETACH)
+		return
+	}
 	p.mount(mounting{used, used, "", unix.MS_BIND, ""})
-	for _, path := range []string{"/tmp", scratch} {
+	for _, path := range append(TemporaryFolders, scratch) {
 		p.mount(mounting{path, used + path, "", unix.MS_MOVE, ""})
 	}
 	p.add("unmount "+used, unix.SYS_UMOUNT2, used, unix.MNT_DETACH)
 }
 
-func (p *plan) mountScratch(bytes uint64) {
+func (p *plan) mountScratch(bytes uint64, onDisk bool) {
 	const bytesPerInode, spareInodes = 4096, 16
 	p.mount(mounting{"scratch", scratch, "tmpfs", inert | unix.MS_NOATIME, fmt.Sprintf("mode=755,size=%d,nr_inodes=%d", bytes, bytes/bytesPerInode+spareInodes)})
-	for _, folder := range []string{Home, temporary, sharedMemory} {
-		p.add("mkdir "+folder, unix.SYS_MKDIRAT, unix.AT_FDCWD, folder, 0o700)
-		p.giveToAgent(folder)
+	p.makeForAgent(sharedMemory)
+	for i, folder := range TemporaryFolders {
+		if onDisk {
+			p.add("link "+inMemory[i], unix.SYS_SYMLINKAT, folder, unix.AT_FDCWD, inMemory[i])
+		} else {
+			p.makeForAgent(inMemory[i])
+			p.mount(mounting{inMemory[i], folder, "", unix.MS_BIND, ""})
+		}
 	}
-	p.mount(mounting{temporary, "/tmp", "", unix.MS_BIND, ""})
+}
+
+func (p *plan) makeForAgent(folder string) {
+	p.add("mkdir "+folder, unix.SYS_MKDIRAT, unix.AT_FDCWD, folder, 0o700)
+	p.giveToAgent(folder)
 }
 
 func (p *plan) giveToAgent(path string) {

@@ -34,7 +34,9 @@ type initProcess struct {
 	// Init carries out detach, setUp and open once, furnish for new scratch space, and clear to be rid of it.
 	// Each program's process carries out enter.
 	detach, setUp, open, furnish, enter, clear []step
-	scratch, namespaces                        probe
+	scratch, temporary, namespaces             probe
+	// knowsTemporary is false while the worker may have reset the temporary folders.
+	knowsTemporary bool
 
 	// The rest is here because the stack has no room for it.
 	birth   cloneArguments
@@ -126,7 +128,12 @@ func (n *initProcess) live() {
 			if n.length == stopBytes {
 				continue // its command had ended by itself
 			}
+			if !n.knowsTemporary {
+				n.remember(&n.temporary)
+			}
 			n.reap(n.spawn())
+			n.report.usedTemporary = n.temporary.changed()
+			n.knowsTemporary = !n.report.usedTemporary
 			n.report.usedScratch, n.report.usedNamespaces = n.scratch.changed(), n.namespaces.changed()
 			n.send(0, "")
 			// Only now, or the end of each pipe would wake the worker too.

@@ -185,8 +185,7 @@ func (i *inheritance) open(setup *Setup) (err error) {
 	if err := i.openGroups(setup); err != nil {
 		return fmt.Errorf("open a sandbox's cgroup: %w", err)
 	}
-	i.cache, err = openCache(setup)
-	return err
+	return i.openMounts(setup)
 }
 
 func (i *inheritance) openGroups(setup *Setup) (err error) {

@@ -17,6 +17,13 @@ type Setup struct {
 	Rootfs string
 	// Cache takes the writes to /cache. If CacheLower is not empty, it is the upper layer of an overlay.
 	Cache, CacheLower, CacheWork string
+	// Temporary has the folders for TemporaryFolders, or nothing if those are to be in memory.
+	Temporary []string
+	// PackagedSettings is a folder of files for /etc, or empty. It is the same for all of a launcher's sandboxes.
+	PackagedSettings string
+	// GroupViews maps paths under /sys/fs/cgroup to what they show. Only the values differ between sandboxes.
+	// A path with a slash is a file, and any other a folder.
+	GroupViews map[string]string
 	// Spare is an empty folder that the launcher may mount on, the same for all of its sandboxes.
 	Spare string
 	// JoinFiles are the cgroup files into which a thread writes 0 to join.
@@ -31,9 +38,10 @@ type Features struct {
 	Mount, Proxy bool
 	// HoldAllocations has each fallocate and sendmsg wait for the worker. Otherwise fallocate is not supported.
 	HoldAllocations bool
-	ScratchBytes    uint64
-	FileBytes       uint64
-	Processes       uint64
+	// ScratchBytes bounds the scratch space that is in memory.
+	ScratchBytes uint64
+	FileBytes    uint64
+	Processes    uint64
 	// DataBytes bounds each process's private memory, if it is not 0.
 	DataBytes uint64
 }
@@ -113,6 +121,8 @@ type Report struct {
 	CPU    time.Duration
 	// UsedScratch says that the next command needs new scratch space, and UsedNamespaces that it needs a new sandbox.
 	UsedScratch, UsedNamespaces bool
+	// UsedTemporary says that the worker must reset the temporary folders on its disk.
+	UsedTemporary bool
 }
 
 // A report of a failure is followed by its text, in which errnoMark stands for the errno's.
@@ -123,10 +133,10 @@ type rawReport struct {
 	errno, status               uint32
 	cpu                         time.Duration
 	usedScratch, usedNamespaces bool
-	holding                     bool
+	holding, usedTemporary      bool
 }
 
-const rawReportBytes = 19
+const rawReportBytes = 20
 
 // Failure is a report that a step failed. If no program could be executed, it is just the last one's errno.
 type Failure struct {
@@ -155,7 +165,7 @@ func (c Channel) Receive(count int) (Report, []int, error) {
 		err = fmt.Errorf("the worker cannot take a sandbox's descriptors: %w", syscall.EMFILE)
 	default:
 		status, cpu := binary.NativeEndian.Uint32(body[4:]), binary.NativeEndian.Uint64(body[8:])
-		return Report{syscall.WaitStatus(status), time.Duration(cpu), body[16] != 0, body[17] != 0}, fds, nil
+		return Report{syscall.WaitStatus(status), time.Duration(cpu), body[16] != 0, body[17] != 0, body[19] != 0}, fds, nil
 	}
 	CloseAll(fds...)
 	return Report{}, nil, err

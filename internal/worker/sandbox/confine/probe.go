@@ -14,17 +14,21 @@ import (
 type probe struct {
 	steps     []step
 	now, then []uint64
+	// ignored marks the words that may differ.
+	ignored []bool
 }
 
 // A prober plans a probe.
 type prober struct {
 	plan
 	answers []uint64
+	ignored []bool
 	used    int
 }
 
 func newProber(a *arena, bytes int) *prober {
-	return &prober{plan: plan{arena: a}, answers: keep(a, make([]uint64, bytes/wordBytes))}
+	words := bytes / wordBytes
+	return &prober{plan: plan{arena: a}, answers: keep(a, make([]uint64, words)), ignored: make([]bool, words)}
 }
 
 // room returns the address for an answer of some bytes.
@@ -35,23 +39,49 @@ func (p *prober) room(bytes int) uintptr {
 }
 
 func (p *prober) finish() probe {
-	return probe{p.plan.finish(), p.answers[:p.used], keep(p.arena, p.answers[:p.used])}
+	return probe{p.plan.finish(), p.answers[:p.used], keep(p.arena, p.answers[:p.used]), keep(p.arena, p.ignored)}
 }
 
+// stat leaves out the time of access, which a disk moves at a mere look.
 func (p *prober) stat(folder int, path string) {
+	accessed := p.used + int(unsafe.Offsetof(unix.Statx_t{}.Atime))/wordBytes
+	p.ignored[accessed], p.ignored[accessed+1] = true, true
 	p.add("stat "+path, unix.SYS_STATX, folder, path, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS,
 		p.room(int(unsafe.Sizeof(unix.Statx_t{}))))
 }
 
-// probeScratch sees any change to the scratch space. A folder's size counts its names. A time of change alone would
-// not do, since some kernels advance it only every 10 ms.
-func probeScratch(a *arena) probe {
+// describe asks about a path and its extended attributes.
+func (p *prober) describe(path string) {
 	const attributeNames = 64 // a security label fits, and a list that does not is a change
+	p.stat(unix.AT_FDCWD, path)
+	p.add("list the attributes of "+path, unix.SYS_LLISTXATTR, path, p.room(attributeNames), attributeNames)
+}
+
+// probeScratch sees any change to the tmpfs. A folder's size counts its names. A time of change alone would
+// not do, since some kernels advance it only every 10 ms.
+func probeScratch(a *arena, onDisk bool) probe {
 	p := newProber(a, 2048)
 	p.add("statfs "+scratch, unix.SYS_STATFS, scratch, p.room(int(unsafe.Sizeof(unix.Statfs_t{}))))
-	for _, path := range []string{scratch, Home, temporary, sharedMemory, SocketPath} {
-		p.stat(unix.AT_FDCWD, path)
-		p.add("list the attributes of "+path, unix.SYS_LLISTXATTR, path, p.room(attributeNames), attributeNames)
+	paths := []string{scratch, sharedMemory, SocketPath}
+	if !onDisk {
+		paths = append(paths, inMemory...)
+	}
+	for _, path := range paths {
+		p.describe(path)
+	}
+	return p.finish()
+}
+
+// probeTemporary sees any change to the temporary folders that are on the disk, where a folder's size counts nothing.
+func probeTemporary(a *arena, own *ownDescriptors) probe {
+	p := newProber(a, 768)
+	for i, fd := range own.temporary {
+		const dotsBytes = 48 // the entries of "." and ".."
+		p.describe(TemporaryFolders[i])
+		p.add("rewind a temporary folder", unix.SYS_LSEEK, fd, 0, unix.SEEK_SET)
+		dots := p.room(dotsBytes)
+		p.add("list a temporary folder", unix.SYS_GETDENTS64, fd, dots, dotsBytes)
+		p.add("find a temporary folder empty", unix.SYS_GETDENTS64, fd, dots, 1) // a third name would not fit
 	}
 	return p.finish()
 }
@@ -86,6 +116,10 @@ func (p *plan) openProbed(own *ownDescriptors) {
 	p.add("open the message queues", unix.SYS_FSCONFIG, 0, unix.FSCONFIG_CMD_CREATE)
 	p.add("open the message queues", unix.SYS_FSMOUNT, 0, 0, 0)
 	p.renumber(1, own.queues)
+	for i, fd := range own.temporary {
+		p.add("open "+TemporaryFolders[i], unix.SYS_OPENAT, unix.AT_FDCWD, TemporaryFolders[i], unix.O_RDONLY)
+		p.renumber(0, fd)
+	}
 }
 
 // remember makes the answers of now the ones to compare with.
@@ -106,7 +140,7 @@ func (p *probe) changed() bool {
 		return true
 	}
 	for i, word := range p.now {
-		if word != p.then[i] {
+		if word != p.then[i] && !p.ignored[i] {
 			return true
 		}
 	}

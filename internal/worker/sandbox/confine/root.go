@@ -6,20 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
-
-// SystemFolders are the host's folders that a sandbox sees whole.
-var SystemFolders = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32"}
-
-// systemSettings are patterns for the only parts of the host's /etc that a sandbox sees.
-var systemSettings = []string{
-	"alternatives", "ld.so.cache", "ld.so.conf", "ld.so.conf.d", "localtime", "os-release", "mime.types",
-	"protocols", "services", "terminfo", "fonts", "perl", "python3*", "java-*",
-	"ssl/certs", "ssl/cert.pem", "ssl/openssl.cnf", "ca-certificates", "pki/tls/certs", "pki/ca-trust", "crypto-policies",
-}
 
 // These are covered up: they hold the host's own settings, or facts about it that no program needs.
 var (
@@ -28,18 +17,11 @@ var (
 )
 
 // ownFolders are made by the sandbox, and never taken from a tenant's root file system.
-var ownFolders = []string{"/dev", "/proc", "/run", "/tmp", Workspace, Cache, path.Dir(BinaryDir), host}
-
-var ownFiles = map[string]string{
-	"/etc/passwd":        "root:x:0:0::/:/bin/sh\nagent:x:1000:1000::" + Home + ":/bin/sh\nnobody:x:65534:65534::/:/bin/false\n",
-	"/etc/group":         "root:x:0:\nagent:x:1000:\nnogroup:x:65534:\n",
-	"/etc/hosts":         "127.0.0.1 localhost " + hostname + "\n::1 localhost\n",
-	"/etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
-}
+var ownFolders = []string{"/dev", "/proc", "/sys", "/run", "/tmp", Home, Workspace, Cache, path.Dir(BinaryDir), host}
 
 var ownLinks = map[string]string{
 	"/dev/fd": "/proc/self/fd", "/dev/stdin": "/proc/self/fd/0", "/dev/stdout": "/proc/self/fd/1",
-	"/dev/stderr": "/proc/self/fd/2", "/dev/shm": sharedMemory, "/dev/ptmx": "pts/ptmx",
+	"/dev/stderr": "/proc/self/fd/2", "/dev/shm": sharedMemory, "/dev/ptmx": "pts/ptmx", "/var/tmp": "/tmp", "/var/run": scratch,
 }
 
 var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
@@ -49,25 +31,26 @@ const (
 	// host is where the host's root is while the sandbox's is being built.
 	host     = "/.host"
 	inert    = unix.MS_NOSUID | unix.MS_NODEV
-	readOnly = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	writable = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	readOnly = unix.MOUNT_ATTR_RDONLY | writable
 )
 
-// buildRoot replaces this mount namespace's root with a read-only one that holds only what is listed above.
-func buildRoot(rootfs, binary string) error {
+// buildRoot replaces this mount namespace's root with a read-only one that holds only what a sandbox may see.
+func buildRoot(setup *Setup, binary string) error {
 	if err := enterEmptyRoot(); err != nil {
 		return err
 	}
 	var err error
-	if rootfs == "" {
-		err = addHostSystem()
+	if setup.Rootfs == "" {
+		err = addHostSystem(setup.PackagedSettings)
 	} else {
-		err = addRootfs(rootfs)
+		err = addRootfs(setup.Rootfs, "")
 	}
 	if err == nil {
 		err = addOwn(binary)
 	}
 	if err == nil {
-		err = addTools()
+		err = errors.Join(addTools(), addSys(setup.GroupViews))
 	}
 	if err != nil {
 		return err
@@ -89,7 +72,7 @@ func enterEmptyRoot() error {
 	if err := mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return err
 	}
-	if err := mount("root", staging, "tmpfs", inert, "mode=755,size=1m"); err != nil {
+	if err := mount("root", staging, "tmpfs", inert, "mode=755,size=4m"); err != nil {
 		return err
 	}
 	if err := os.Mkdir(staging+host, 0o700); err != nil {
@@ -101,50 +84,8 @@ func enterEmptyRoot() error {
 	return os.Chdir("/")
 }
 
-func addHostSystem() error {
-	paths := slices.Clone(SystemFolders)
-	for _, pattern := range systemSettings {
-		matches, err := fs.Glob(os.DirFS(host), "etc/"+pattern)
-		if err != nil {
-			return err
-		}
-		for _, match := range matches {
-			paths = append(paths, "/"+match)
-		}
-	}
-	for _, name := range paths {
-		if err := expose(name, name, readOnly); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if err := os.MkdirAll("/etc", 0o755); err != nil {
-		return err
-	}
-	for name, content := range ownFiles {
-		if err := os.WriteFile(name, []byte(content), 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func addRootfs(rootfs string) error {
-	entries, err := os.ReadDir(host + rootfs)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if name := "/" + entry.Name(); !slices.Contains(ownFolders, name) {
-			if err := expose(rootfs+name, name, readOnly); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 func addOwn(binary string) error {
-	for _, folder := range append(ownFolders, "/dev/pts", used+"/tmp", used+scratch) {
+	for _, folder := range append(ownFolders, "/dev/pts", "/var", used+"/tmp", used+Home, used+scratch) {
 		if err := os.MkdirAll(folder, 0o755); err != nil {
 			return err
 		}
@@ -176,8 +117,8 @@ func hideSettings() error {
 	return err
 }
 
-// covers returns the mounts that hide those of the paths that exist. A folder is covered with the root's own
-// /tmp, which is empty and read-only, because the kernel keeps a record of each file system in every memory cgroup.
+// covers returns the mounts that hide those of the paths that exist. A folder is covered with one of the root's that
+// is empty and read-only, because the kernel keeps a record of each file system in every memory cgroup.
 func covers(paths []string) (mounts []mounting, err error) {
 	for _, name := range paths {
 		info, err := os.Lstat(name)
@@ -186,7 +127,7 @@ func covers(paths []string) (mounts []mounting, err error) {
 		case err != nil:
 			return nil, err
 		case info.IsDir():
-			mounts = append(mounts, mounting{"/tmp", name, "", unix.MS_BIND, ""})
+			mounts = append(mounts, mounting{used + scratch, name, "", unix.MS_BIND, ""})
 		case info.Mode().IsRegular():
 			mounts = append(mounts, mounting{"/dev/null", name, "", unix.MS_BIND, ""})
 		}

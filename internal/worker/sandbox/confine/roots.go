@@ -88,7 +88,7 @@ func (r *roots) build(setup *Setup) (err error) {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return explainClone(err)
 	}
-	if err := buildRoot(setup.Rootfs, r.binary); err != nil {
+	if err := buildRoot(setup, r.binary); err != nil {
 		return err
 	}
 	namespace, err := os.Open(ownMountNamespace)

@@ -20,8 +20,10 @@ const (
 // inheritance is the descriptors that the launcher opens for an init, all of which close on exec.
 type inheritance struct {
 	socket int
-	// cache is a mount that is not yet attached anywhere.
-	cache int
+	// mounts has room for the cache, the temporary folders and each cgroup controller.
+	mounts [8]detachedMount
+	// onDisk is set if the temporary folders are among them.
+	onDisk bool
 	// fuse names the host's FUSE device, which the sandbox's root does not hold. It is 0 without a mount.
 	fuse int
 	// groups has room for a file for each cgroup controller.
@@ -31,7 +33,16 @@ type inheritance struct {
 }
 
 func (i *inheritance) opened() []int {
-	return opened(append(i.groups[:], i.cache, i.fuse, i.birthplace))
+	return opened(append(i.used(), i.birthplace))
+}
+
+// used returns the descriptors that init uses once, and then closes.
+func (i *inheritance) used() []int {
+	fds := append(i.groups[:], i.fuse)
+	for _, m := range i.mounts {
+		fds = append(fds, m.fd)
+	}
+	return opened(fds)
 }
 
 func opened(fds []int) []int {
@@ -39,7 +50,11 @@ func opened(fds []int) []int {
 }
 
 // ownDescriptors are those that an init opens and keeps. Their numbers are above all that it inherits.
-type ownDescriptors struct{ children, interfaces, queues, listener int }
+type ownDescriptors struct {
+	children, interfaces, queues, listener int
+	// temporary has the temporary folders, if they are on the disk.
+	temporary []int
+}
 
 // planInit plans a sandbox's whole life.
 func planInit(a *arena, features *Features, inherited *inheritance, start []uintptr) (*initProcess, error) {
@@ -47,16 +62,19 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	if _, err := unix.Getrandom(unsafe.Slice((*byte)(unsafe.Pointer(&password)), 8), 0); err != nil {
 		return nil, os.NewSyscallError("getrandom", err)
 	}
-	needed := opened(append(inherited.groups[:], inherited.cache, inherited.fuse, inherited.socket))
+	needed := append(inherited.used(), inherited.socket)
 	last := slices.Max(needed)
-	own := &ownDescriptors{last + 1, last + 2, last + 3, last + 4}
+	own := &ownDescriptors{last + 1, last + 2, last + 3, last + 4, nil}
+	if inherited.onDisk {
+		own.temporary = []int{last + 5, last + 6}
+	}
 	detach, setUp, open, enter := plan{arena: a}, plan{arena: a}, plan{arena: a}, plan{arena: a}
 	furnish, remove := plan{arena: a, password: uintptr(password)}, plan{arena: a, password: uintptr(password)}
 
 	detach.leaveLauncher(needed)
 	setUp.joinGroups(opened(inherited.groups[:]))
 	setUp.watchChildren(own)
-	err := errors.Join(setUp.completeRoot(inherited.cache), setUp.raiseLoopback())
+	err := errors.Join(setUp.completeRoot(inherited.mounts[:]), setUp.raiseLoopback())
 	setUp.openProbed(own)
 	if features.Mount {
 		setUp.mountWorkspace(inherited.fuse)
@@ -70,13 +88,14 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 		listener = own.listener
 		open.add("dup3", unix.SYS_DUP3, features.Devices(), listener, unix.O_CLOEXEC)
 	}
-	furnish.furnish(features)
+	furnish.furnish(features, inherited.onDisk)
 	enter.becomeAgent()
-	remove.clear()
+	remove.clear(inherited.onDisk)
 
 	// What an init writes comes first and together, so that it has few pages of its own.
 	n := &keep(a, []initProcess{{}})[0]
-	n.scratch, n.namespaces, n.password = probeScratch(a), probeNamespaces(a, own), uintptr(password)
+	n.scratch, n.temporary = probeScratch(a, inherited.onDisk), probeTemporary(a, own)
+	n.namespaces, n.password = probeNamespaces(a, own), uintptr(password)
 	for i, fd := range []int{inherited.socket, own.children, listener} {
 		n.waiting[i] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
 	}
@@ -130,9 +149,8 @@ func (p *plan) joinGroups(groups []int) {
 }
 
 // completeRoot adds what a sandbox does not share with others.
-func (p *plan) completeRoot(cache int) error {
-	p.add("mount "+Cache, unix.SYS_MOVE_MOUNT, cache, "", unix.AT_FDCWD, Cache, unix.MOVE_MOUNT_F_EMPTY_PATH)
-	p.closeRange(cache, cache)
+func (p *plan) completeRoot(detached []detachedMount) error {
+	p.attach(detached)
 	p.mount(mounting{"devpts", "/dev/pts", "devpts", unix.MS_NOSUID | unix.MS_NOEXEC, "ptmxmode=666,max=32"})
 	// If it could write there, a program could lower its oom_score_adj, and have the kernel kill the worker in its place.
 	proc := procMount

@@ -1,0 +1,28 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// showLimits prints the limits on memory and processes, under either version of cgroups.
+const showLimits = `cd /sys/fs/cgroup; echo $(cat memory.max memory/memory.limit_in_bytes pids.max pids/pids.max 2>/dev/null)`
+
+func TestARunAsksForItsOwnLimits(t *testing.T) {
+	needCgroups(t)
+	needTrueSizes(t)
+	c := up(t, oneOfEach...)
+	c.ok("tenant", "set", "default", "--memory", "1GiB", "--required-check", showLimits+" for the check")
+	shown := c.ok("run", "--memory", "256MiB", "--max-processes", "99", "--", "sh", "-c", "touch f; "+showLimits)
+	contains(t, shown, "268435456 100\n")
+	contains(t, shown, "1073741824 1025 for the check\n")
+	for flag, most := range map[string]string{"--memory=2GiB": "1.0 GiB", "--scratch=1TiB": "16 GiB", "--max-processes=1025": "1024"} {
+		contains(t, c.exits(2, "run", flag, "--", "true").stderr, "over the "+most)
+	}
+
+	c.ok("run", "--memory", "64MiB", "--", "sh", "-c", "head -c 100M /dev/zero >/tmp/larger-than-memory")
+	const fill = "head -c 30M /dev/zero | tee /tmp/a >~/b; sleep 600"
+	c.try("run", "--id", "full", "--memory", "64MiB", "--scratch", "40MiB", "--", "sh", "-c", fill)
+	ended(t, c.receipt("full"), api.Killed, api.ReasonScratchLimit)
+}
