@@ -115,6 +115,8 @@ func (s *sealer) settle(e *entry) error {
 	switch {
 	case !e.changed:
 		return s.settleRead(e)
+	case e.file != nil && e.file.isSpecial():
+		return nil
 	case e.file != nil && e.wasFile():
 		return s.settleRewrite(e)
 	case e.file != nil && !s.scratch[e]:

@@ -67,6 +67,9 @@ func (b *Branch) fileInfo(f *file) agent.Info {
 
 // touch records that the branch changed a file's content.
 func (b *Branch) touch(f *file) {
+	if f.isSpecial() { // a typed call has given it content
+		f.mode = defaultMode
+	}
 	f.mtimeNs, f.ownTime = 0, true
 	b.markChanged(f)
 }

@@ -23,6 +23,9 @@ func (e *entry) isTracked() bool {
 
 // checkTrackable refuses to move a file from the workspace into .git, where it could neither land nor be dropped.
 func checkTrackable(source, target *entry) error {
+	if source.file != nil && source.file.isSpecial() && (target.wasFile() || target.tracked) {
+		return errSpecialOverFile
+	}
 	if source.isTracked() && gitignore.InGitDir(target.path) && !gitignore.InGitDir(source.path) {
 		return withErrno(fmt.Errorf("%q is in the workspace, and would be lost under .git", source.path), syscall.EPERM)
 	}
@@ -47,6 +50,9 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 		name, err := matcher.Ignores(e.path)
 		if err != nil {
 			return nil, Ignored{}, err
+		}
+		if name == "" && e.file.isSpecial() {
+			name = e.path
 		}
 		if name != "" {
 			scratch[e] = true

@@ -22,10 +22,11 @@ func (m *Mount) entry(n *node, info agent.Info) fuse.EntryOut {
 func (m *Mount) attributes(n *node, info agent.Info) fuse.Attr {
 	if n.kind == agent.ModeDir {
 		info.MtimeNs = max(info.MtimeNs, m.nodes.changedNs(n))
+		info.Mode ^= n.toggled.Load()
 	}
 	attributes := fuse.Attr{
 		Ino: n.id, Mode: info.Mode, Size: uint64(info.Size), Blocks: uint64(info.Size+511) / 512, Blksize: blockBytes,
-		Nlink: 1, // on a directory this tells find that subdirectories are not counted
+		Nlink: m.nodes.links(n), // on a directory, 1 tells find that subdirectories are not counted
 		Owner: m.device.owner(),
 	}
 	modified := time.Unix(0, info.MtimeNs)
@@ -79,19 +80,32 @@ func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut
 			}
 		}
 		if mode, ok := in.GetMode(); ok && !r.removed {
-			if err := r.fs.Chmod(r.path, mode&permissionBits); err != nil {
+			if err := m.chmod(r, mode); err != nil {
 				return err
 			}
 		}
 		// The branch has already timed a truncation, and it knows better than the kernel's "now".
 		if modified, ok := in.GetMTime(); ok && !r.removed && !resized {
-			if err := r.fs.SetMtime(r.path, modified.UnixNano()); err != nil {
+			setTime := func(path string) error { return r.fs.SetMtime(path, modified.UnixNano()) }
+			if err := m.atEachName(r, setTime); err != nil {
 				return err
 			}
 		}
 		return m.describe(r, out)
 	})
 }
+
+func (m *Mount) chmod(r request, mode uint32) error {
+	if r.node.kind != agent.ModeDir {
+		return m.atEachName(r, func(path string) error { return r.fs.Chmod(path, mode&permissionBits) })
+	}
+	if r.node != m.nodes.root { // its inode passes to the next command
+		r.node.setDirectoryMode(mode)
+	}
+	return nil
+}
+
+func (n *node) setDirectoryMode(mode uint32) { n.toggled.Store(mode&0o7777 ^ 0o755) }
 
 // StatFs describes a file system with room for one commit.
 func (m *Mount) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

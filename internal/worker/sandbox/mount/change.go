@@ -33,7 +33,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	var held bool
 	m.kernel.answerQueued(queued, func() {
 		if held = m.asked && !m.device.exact || slices.ContainsFunc(paths, m.nodes.holdsFile); !held {
-			if changed = apply(); !m.asked {
+			if changed = m.nodes.unlinkChanged(apply()); !m.asked {
 				changed = nil
 			}
 		}
@@ -46,7 +46,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	}
 	err := m.device.options.Pause(func() {
 		m.writeBackAll()
-		for _, path := range apply() {
+		for _, path := range m.nodes.unlinkChanged(apply()) {
 			m.invalidate(path, true)
 		}
 	})

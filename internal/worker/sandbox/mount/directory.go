@@ -70,10 +70,12 @@ func (m *Mount) create(header *fuse.InHeader, name string, out *fuse.EntryOut, a
 	})
 }
 
-// Mknod makes a regular file, the only kind of node that a workspace can hold. The kernel uses it for creat too.
+// Mknod makes a regular file, a FIFO or a socket. The kernel uses it for creat too.
 func (m *Mount) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	if in.Mode&agent.ModeType != agent.ModeFile {
-		return fuse.EPERM
+		return m.create(&in.InHeader, name, out, func(fs branch.FS, path string) (agent.Info, error) {
+			return fs.Mknod(path, in.Mode)
+		})
 	}
 	return m.create(&in.InHeader, name, out, func(fs branch.FS, path string) (agent.Info, error) {
 		info, err := fs.Create(path, in.Mode&permissionBits)
@@ -86,7 +88,13 @@ func (m *Mount) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fus
 
 // Mkdir makes a directory.
 func (m *Mount) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return m.create(&in.InHeader, name, out, branch.FS.Mkdir)
+	status := m.create(&in.InHeader, name, out, branch.FS.Mkdir)
+	if status.Ok() {
+		made, _, _ := m.nodes.resolve(out.NodeId)
+		made.setDirectoryMode(in.Mode)
+		out.Mode ^= made.toggled.Load()
+	}
+	return status
 }
 
 // Symlink makes a symbolic link.
@@ -94,11 +102,6 @@ func (m *Mount) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name s
 	return m.create(header, name, out, func(fs branch.FS, path string) (agent.Info, error) {
 		return fs.Symlink(path, target)
 	})
-}
-
-// Link refuses hard links, as file systems without them do.
-func (m *Mount) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
-	return fuse.EPERM
 }
 
 // Unlink removes a file or link.

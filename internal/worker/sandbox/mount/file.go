@@ -30,6 +30,9 @@ func (n named) WriteAt(p []byte, offset int64) error       { return n.fs.WriteAt
 func (n named) Truncate(size int64) error                  { return n.fs.Truncate(n.path, size) }
 
 func (m *Mount) content(r request) (content, error) {
+	if !r.removed && m.nodes.links(r.node) > 1 {
+		return linked{named{r.fs, r.path}, m, r}, nil
+	}
 	if !r.removed {
 		return named{r.fs, r.path}, nil
 	}

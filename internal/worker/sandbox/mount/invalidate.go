@@ -51,7 +51,7 @@ func (m *Mount) invalidateName(dir *node, name, path string, paused bool) *node 
 	if n.kind != agent.ModeDir {
 		if n.kind == agent.ModeLink {
 			m.kernel.dropContent(n)
-		} else if paused {
+		} else if paused && n.kind == agent.ModeFile {
 			m.resize(dir, name, n, path)
 		}
 		return nil

@@ -165,7 +165,7 @@ func TestPrograms(t *testing.T) {
 		{"open then unlink", "", `exec 3<a 4>>a; rm a; echo other >a; echo more >&4; cat <&3; cat a; stat -Lc %h /dev/fd/3`, "alpha more other 0"},
 		{"open then replace", "", `exec 3<a; mv d/b a; cat <&3; cat a`, "alpha beta"},
 		{"modes", "", `printf '#!/bin/sh\necho ran' >s; test -x s || echo no; chmod 750 s; ./s; stat -c '%a %U' s`, "no ran 750 agent"},
-		{"links", "", `ln -s d/b l; cat l; readlink l; ln a hard 2>/dev/null || echo refused`, "beta d/b refused"},
+		{"links", "", `ln -s d/b l; cat l; readlink l`, "beta d/b"},
 		{"times", "", `m=$(stat -c %y a d); echo omega >a; touch d/n; test "$m" != "$(stat -c %y a d)"; touch -d @5 a; stat -c %Y a`, "5"},
 		{"times through renames", "", `stat -c %.9Y a d/b d/e/c >/tmp/t; mv a f; mv d x; stat -c %.9Y f x/b x/e/c | grep -vcFf /tmp/t`, "3"},
 		{"directories", "", `mkdir -p m/n; rmdir m 2>/dev/null || echo full; rm -r m d; ls`, "full a"},

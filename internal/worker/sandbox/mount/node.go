@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"sync/atomic"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -10,10 +12,14 @@ import (
 type node struct {
 	// id is the inode number that programs see, and generation tells the branch from the device's others.
 	id, generation uint64
-	kind           uint32 // agent.ModeFile, agent.ModeLink or agent.ModeDir
+	kind           uint32 // the type bits of its mode
 
 	parent *node // nil for the root and once removed
 	name   string
+	// others are its further names, if it has hard links.
+	others []link
+	// toggled has the permission bits in which a directory differs from what the branch says of all.
+	toggled atomic.Uint32
 	// references counts the lookups that the kernel has not yet forgotten.
 	references uint64
 
@@ -52,13 +58,14 @@ func (n *node) attach(name string, child *node) {
 	if n.children == nil {
 		n.children = map[string]*node{}
 	}
-	n.children[name], child.parent, child.name = child, n, name
+	n.children[name] = child
+	child.addName(n, name)
 }
 
 func (n *node) detach(name string) *node {
 	child := n.children[name]
 	if child != nil {
-		child.parent = nil
+		child.dropName(n, name)
 		delete(n.children, name)
 	}
 	return child

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/agent"
@@ -18,6 +19,8 @@ type tree struct {
 	root   *node
 	byID   map[uint64]*node // by kernelID
 	lastID uint64
+	// hasLinks is set once any node has had several names.
+	hasLinks atomic.Bool
 	// generation is that of every node but the root.
 	generation uint64
 	// earned counts the directories that may be fetched ahead at their first lookup.
@@ -139,7 +142,7 @@ func (t *tree) remove(dir *node, name string, handle *branch.Handle) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	dir.noteAbsent(name)
-	if n := dir.detach(name); n != nil && n.references > 0 {
+	if n := dir.detach(name); n != nil && n.references > 0 && n.parent == nil {
 		n.handle = handle
 	} else if handle != nil {
 		handle.Close()
