@@ -20,6 +20,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
@@ -47,8 +48,8 @@ type Host struct {
 	Invalidations Invalidations
 	// Without Searches, the search call fails.
 	Searches Searches
-	// Without Lengths, no acceptance is deferred.
-	Lengths *AttemptLengths
+	// Without Lengths, a run starts with no slack.
+	Lengths *batching.Lengths
 }
 
 // Sequencer reaches the leader.
