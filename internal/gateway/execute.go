@@ -88,7 +88,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 	metrics := e.gateway.metrics
 	metrics.waiting.Inc()
-	result, err := e.answerWithSlack(ctx)
+	result, err := e.answer(ctx)
 	metrics.waiting.Dec()
 
 	label := "detached"

@@ -13,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api/apiconnect"
-	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/cluster/codec"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/node"
@@ -41,7 +40,6 @@ type gateway struct {
 	heads   *sharedCall[*pb.Response]
 	placer  *placer
 	quotas  quotas
-	lengths batching.Lengths
 	metrics *metrics
 	roster  atomic.Pointer[roster]
 	contact *contact

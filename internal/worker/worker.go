@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/base/workpool"
@@ -91,7 +90,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
-	w.host.Lengths = new(batching.Lengths)
+	w.host.Lengths = new(lifecycle.AttemptLengths)
 	w.host.Invalidations = newInvalidations(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)

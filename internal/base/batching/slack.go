@@ -18,29 +18,24 @@ type SlackBudget struct {
 	mutex sync.Mutex
 	saved time.Duration
 	at    time.Time
-	// countedIn is the last window in which the beat counted the job.
-	countedIn time.Duration
 }
 
-// Start begins the job, with what one of the expected length would have saved.
-func (b *SlackBudget) Start(now time.Time, expected time.Duration) {
+// Slack returns what a job of some length earns for one call.
+func Slack(length time.Duration) time.Duration { return min(max(length, 0)/slackShare, MaxSlack) }
+
+// Start begins the job.
+func (b *SlackBudget) Start(now time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.at = now.Add(-expected)
-}
-
-// earn needs the mutex.
-func (b *SlackBudget) earn(now time.Time) {
-	if now.After(b.at) {
-		b.saved, b.at = min(b.saved+now.Sub(b.at)/slackShare, maxSaved), now
-	}
+	b.at = now
 }
 
 // Take returns the slack of a call, and counts all of it as spent.
 func (b *SlackBudget) Take(now time.Time) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.earn(now)
+	b.saved = min(b.saved+max(now.Sub(b.at), 0)/slackShare, maxSaved)
+	b.at = now
 	// Half is kept, since a call with none would cut short the batch that it joins.
 	slack := min(b.saved/2, MaxSlack)
 	b.saved -= slack

@@ -1,7 +1,6 @@
 package goruntime
 
 import (
-	"os"
 	"syscall"
 	"time"
 )
@@ -14,9 +13,6 @@ func LazyTimers(lazy bool) {
 	slack := 50 * time.Microsecond // the kernel's own
 	if lazy {
 		slack = 250 * time.Microsecond
-		if d, _ := time.ParseDuration(os.Getenv("TIMER_SLACK")); d > 0 {
-			slack = d
-		}
 	}
 	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0) // a build with cgo cannot
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 )
@@ -89,7 +88,6 @@ type answer[Reply any] struct {
 }
 
 func (r *round[Request, Reply]) run(ctx context.Context) error {
-	batching.AwaitBeat(ctx)
 	start, mostCalls := time.Since(r.started), 0
 	now := start
 	delay := min(max(hedgeFactor*time.Duration(r.latency.Load()), minHedge), maxHedge)

@@ -20,7 +20,6 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
@@ -48,8 +47,8 @@ type Host struct {
 	Invalidations Invalidations
 	// Without Searches, the search call fails.
 	Searches Searches
-	// Without Lengths, a run starts with no slack.
-	Lengths *batching.Lengths
+	// Without Lengths, no acceptance is deferred.
+	Lengths *AttemptLengths
 }
 
 // Sequencer reaches the leader.

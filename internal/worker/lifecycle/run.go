@@ -102,8 +102,7 @@ func New(lease context.Context, incarnation uint64, host *Host, machine Machine,
 			return nil, err
 		}
 	}
-	r.slack.Start(host.Clock.Now(), r.expectedLength())
-	r.ctx, r.kill = context.WithCancelCause(batching.WithSlack(lease, &r.slack))
+	r.ctx, r.kill = context.WithCancelCause(lease)
 	return r, nil
 }
 
@@ -164,7 +163,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 		return fenced(err)
 	}
 	r.tenant = settings.Tenants[r.spec.Tenant]
-	slack := r.slack.Take(r.host.Clock.Now())
+	slack := r.acceptSlack()
 	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, slack, &pb.Accept{
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
 		Summary: summary.Of(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
@@ -182,6 +181,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
 	r.tenants = settings.Tenants
 	r.Output.hide(secrets.Of(r.tenant))
+	r.slack.Start(r.host.Clock.Now())
 	r.begin(verdict, nil)
 	return nil
 }

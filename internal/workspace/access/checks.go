@@ -32,6 +32,3 @@ func (r Rules) NeedsSandbox(spec *api.RunSpec) bool {
 
 // MustDryRun reports whether the tenant is barred from landing its own work.
 func (r Rules) MustDryRun() bool { return r.Tenant.GetDryRunsOnly() && !r.Operator }
-
-// BuiltIn reports whether a run has no command or script of its own.
-func BuiltIn(spec *api.RunSpec) bool { return len(spec.Command) == 0 && len(spec.InlineScript) == 0 }
