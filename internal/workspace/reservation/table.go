@@ -47,6 +47,7 @@ type Owner struct {
 	ahead      bool // it runs again without waiting for the readers of what it will change
 	wait       *wait
 	dependents []*Owner // those whose wait names this owner
+	node       forestNode
 }
 
 // Held returns what the owner holds. Later changes leave the result as it is.

@@ -145,11 +145,12 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		t.declare(o, request.Later)
 	}
 	t.sleep(o, found)
-	if found != previous { // callers ask again every few seconds
-		if o.yielding() {
-			t.wakeDependents(o)
-		}
-		t.breakCycle(o)
+	if found != previous && o.yielding() { // callers ask again every few seconds
+		t.wakeDependents(o)
+	}
+	t.breakCycle(o)
+	if w.blocker != nil {
+		o.node.link(&w.blocker.node)
 	}
 	return false
 }
@@ -357,6 +358,7 @@ func (t *Table) sleep(o *Owner, found obstacle) {
 func (t *Table) detach(o *Owner) {
 	w := o.wait
 	if w.blocker != nil {
+		o.node.cut()
 		dependents := w.blocker.dependents
 		last := len(dependents) - 1
 		dependents[last].wait.place = w.place
