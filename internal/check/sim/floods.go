@@ -15,8 +15,7 @@ import (
 // Floods
 //
 // The leader paces commits and makes holders yield only while runs queue at the workers. So in two stories the workers
-// are small, one tenant offers far more than they can take, and the leader is killed in the middle of it,
-// if possible while it holds a commit.
+// are small, one tenant offers far more than they can take, and the leader is killed in the middle of it.
 
 const (
 	floodSandboxes = 4
@@ -36,18 +35,48 @@ func (s *simulation) flood(flooder, bystander func() *trace.Run) {
 		run.Tenant = tenant
 		s.offer(run)
 	}
-	s.client.Spawn(func() {
-		s.Sleep(s.Between(floodFor/2, floodFor*3/4))
-		if s.Await(floodFor/4, func(wake func()) { s.shares.onHold = wake }); !s.faults.over {
-			s.crash(s.leader().Machine, (*world.Machine).Kill)
-		}
-	})
 	for end := s.Elapsed() + floodFor; s.Elapsed() < end && !s.faults.over; s.Sleep(s.Between(0, 600*time.Millisecond)) {
 		for range min(floodRuns-s.pending, floodRuns/5) {
 			offer(otherTenant, flooder)
 		}
 		offer(api.DefaultTenant, bystander)
 	}
+}
+
+func (s *simulation) killWhileHoldersYield() {
+	s.client.Spawn(func() {
+		s.Sleep(s.Between(floodFor/2, floodFor*3/4))
+		if !s.faults.over {
+			s.crash(s.leader().Machine, (*world.Machine).Kill)
+		}
+	})
+	s.flood(s.hoardingRun, s.shelvingRun)
+}
+
+// killWhilePacing waits until the leader holds a commit. The bystander then changes files under such commits for a
+// while, and the leader is killed as it holds one more.
+func (s *simulation) killWhilePacing() {
+	s.client.Spawn(func() { s.flood(s.pacedRun, s.shelvingRun) })
+	if !s.awaitPacing() {
+		return
+	}
+	for range 10 {
+		run := s.shelvingRun()
+		run.Tenant = api.DefaultTenant
+		s.offer(run)
+		s.Sleep(s.Between(0, 400*time.Millisecond))
+	}
+	if s.awaitPacing() {
+		s.crash(s.leader().Machine, (*world.Machine).Kill)
+	}
+}
+
+// awaitPacing reports whether a commit has just been held. A leader must first measure a tenant's share for a while.
+func (s *simulation) awaitPacing() bool {
+	const longest = 2 * floodFor
+	deadline := s.Elapsed() + longest
+	s.Await(longest, func(wake func()) { s.shares.onHold = wake })
+	return s.Elapsed() < deadline && !s.faults.over
 }
 
 // pacedRun reads all the files that the bystander changes, or none. So its commit may go stale while it is held, or outlast a leader.

@@ -28,7 +28,7 @@ func TestSimulation(t *testing.T) {
 	var all errgroup.Group
 	var mutex sync.Mutex
 	var elapsed time.Duration
-	events := map[Event]int{}
+	events, seedsWith := map[Event]int{}, map[Event]int{}
 	all.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		all.Go(func() error {
@@ -45,6 +45,7 @@ func TestSimulation(t *testing.T) {
 			elapsed += result.Elapsed
 			for event, count := range result.Events {
 				events[event] += count
+				seedsWith[event] += min(count, 1)
 			}
 			return nil
 		})
@@ -52,7 +53,7 @@ func TestSimulation(t *testing.T) {
 	_ = all.Wait() // they report through t
 	t.Logf("%d seeds, %v of simulated time", *seeds, elapsed.Round(time.Second))
 	for _, event := range slices.Sorted(maps.Keys(events)) {
-		t.Logf("%8d  %s", events[event], event)
+		t.Logf("%8d in %5d seeds: %s", events[event], seedsWith[event], event)
 	}
 	for _, event := range Events() {
 		if *seeds >= enoughSeeds && events[event] == 0 {

@@ -57,8 +57,8 @@ func (s *simulation) startStory() {
 		witnessRestored:   func() { s.underLoad(s.restoreWitness) },
 		wideCrashes:       s.crashAtEachStepInTurn,
 		lostWorkerReturns: s.loseWorkerForAWhile,
-		floodIsPaced:      func() { s.flood(s.pacedRun, s.shelvingRun) },
-		floodYields:       func() { s.flood(s.hoardingRun, s.shelvingRun) },
+		floodIsPaced:      s.killWhilePacing,
+		floodYields:       s.killWhileHoldersYield,
 		zoneIsLost:        s.loseZone,
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
