@@ -149,8 +149,6 @@ func (sc *scheduler) started(r *run) *pb.Response {
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
 	start.ByAge, response.Start = r.began.GetByAge(), start
-	if !start.Reserving || start.ByAge {
-		sc.advise(start)
-	}
+	sc.advise(start)
 	return response
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -81,7 +80,6 @@ func TestTheLastAttemptBeforeTheTokenGivesWayToNoLesserOne(t *testing.T) {
 	}
 	holder.reserve(files("x"), nil).ok()
 	older.submit(nil, put("x")).waits()
-	c.start("urgent").submit(nil, put("x")).waits()
 	same(t, holder.submit(files("x")).commits().ConflictAborts, 4)
 }
 
@@ -235,14 +233,4 @@ func TestTheHoldsOfAFifthAttemptThatRepairsDoNotLapse(t *testing.T) {
 	c.pass(3 * time.Second)
 	parked.is(pb.Response_WAITING)
 	holder.submit(files("x"), put("x")).commits()
-}
-
-func TestKnownABriefCommitWaitsForALongRunThatReadAllAtOnce(t *testing.T) {
-	c := newCluster(t, Options{})
-	holder := c.start("holder")
-	c.pass(time.Minute)
-	holder.began(holder.retry("f0", manyFiles("f"), nil))
-	urgent := c.start("urgent").submit(nil, put("f0"))
-	c.pass(time.Second)
-	known.Issue(t, urgent.Response != nil && urgent.Status != pb.Response_WAITING, urgent.Response)
 }

@@ -138,10 +138,14 @@ func (b *Branch) reserve(wanted []keys.Key, name string) error {
 func (b *Branch) hold(footprint *pb.Footprint) error {
 	g := &b.guard
 	unsure := b.servedKeys()
-	if g.Reserving { // any other attempt may go on after a hold is overridden
+	if g.Reserving {
 		unsure = slices.DeleteFunc(unsure, g.holds)
 	}
 	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, unsure)
+	if err == nil && len(stale) > 0 && g.Reserving && !g.Token {
+		// The snapshot may be about to advance, and a commit may have overridden a hold.
+		head, stale, err = g.Judge.Reserve(b.ctx, footprint, b.version, b.servedKeys())
+	}
 	if err != nil {
 		return b.judgeFailed(err)
 	}

@@ -330,3 +330,16 @@ func TestAnOverriddenHoldOnAWritePinsTheSnapshot(t *testing.T) {
 		t.Errorf("it lost %q", conflicts)
 	}
 }
+
+func TestAnOverriddenHoldOnAReadPinsTheSnapshot(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, Reserving: true}})
+	must(t, look("Read", "n")(b))
+	land(t, w, write("n", "6\n"))
+	land(t, w, write("dir/one", "changed before it is held\n"))
+	must(t, look("Read", "dir/one")(b))
+	must(t, write("own", "")(b))
+	if conflicts := w.Commit(b); !slices.Contains(conflicts, "n") {
+		t.Errorf("it lost %q", conflicts)
+	}
+}

@@ -68,7 +68,7 @@ func (w *watch) arm() {
 
 // protectAt returns the age at which the attempt is to hold what it has read.
 // An open branch never is: its caller may be away for as long as the time limit, and writers would wait.
-// Nor is an agent that will keep its work: a stale read costs it little, and a hold that is overridden costs an abort.
+// Nor is an agent that will keep its work: a stale read costs it little.
 func (w *watch) protectAt() time.Duration {
 	s, attempt := w.session, w.session.attempt.Load()
 	needless := !s.optimized() || s.spec.Open || s.willRepair.Load()

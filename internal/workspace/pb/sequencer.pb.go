@@ -1769,7 +1769,7 @@ type Retry struct {
 	Footprint *Footprint `protobuf:"bytes,2,opt,name=footprint,proto3" json:"footprint,omitempty"`
 	// The next attempt is a repair.
 	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
-	// Unless the next attempt reserves its reads, it takes no held key to be unchanged. So an override need not end it.
+	// Unless the next attempt has the token, it takes no held key to be unchanged. So an override need not end it.
 	SurvivesOverride bool `protobuf:"varint,31,opt,name=survives_override,json=survivesOverride,proto3" json:"survives_override,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -63,7 +63,7 @@ func (t *Table) respects(writer *Owner, request Request, reader *Owner, l *lock)
 		return false
 	case reader.lastBeforeToken():
 		return request.Purpose == Start || !writer.lastBeforeToken() || reader.olderThan(writer)
-	case briefRatio*request.Worked < max(reader.Length, t.now-reader.since):
+	case briefRatio*request.Worked < t.lengthOf(reader):
 		return false
 	}
 	return request.Purpose == Start || reader.olderThan(writer)

@@ -24,7 +24,7 @@ const (
 
 const (
 	// A run is unlikely to land by chance if it reads manyReads keys, and readsPerWrite for each that it writes.
-	manyReads, readsPerWrite = 128, 8
+	manyReads, readsPerWrite = 100, 8
 	// It is broad if that is also this many times as much as the usual commit, so few runs can be.
 	broadRatio = 8
 	// usualOver is about how many commits the usual one is the mean of.

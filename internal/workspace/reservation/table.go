@@ -72,13 +72,14 @@ type lock struct {
 
 // A Table holds every reservation. It is not safe for concurrent use.
 type Table struct {
-	policy  Policy
-	locks   lockMap
-	ready   []*Owner // last to go first, when sorted
-	sorted  bool
-	batches []*batch
-	now     time.Duration
-	tickets uint64
+	policy   Policy
+	locks    lockMap
+	ready    []*Owner // last to go first, when sorted
+	sorted   bool
+	batches  []*batch
+	now      time.Duration
+	tickets  uint64
+	meetings meetings
 }
 
 // NewTable returns an empty table with the default policy.
@@ -120,8 +121,12 @@ func (t *Table) Holds(o *Owner, key keys.Key) bool {
 // Holders yields those who hold a key. The table must not change meanwhile.
 func (t *Table) Holders(key keys.Key) iter.Seq[*Owner] {
 	return func(yield func(*Owner) bool) {
-		if l := t.locks.get(key); l != nil {
-			for _, o := range slices.Concat(l.readers, l.writers) {
+		l := t.locks.get(key)
+		if l == nil {
+			return
+		}
+		for _, holders := range [...][]*Owner{l.readers, l.writers} {
+			for _, o := range holders {
 				if !yield(o) {
 					return
 				}

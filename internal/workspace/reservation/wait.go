@@ -23,7 +23,7 @@ import (
 //     It gives them all up while it waits for a reader, which may take much longer than a turn.
 //   - An attempt does not start, and so holds nothing, while a reader holds what it will change later.
 //   - An attempt that Yields is in nobody's way while it waits for a reader. Its reads do not stop a writer that
-//     came before them, that would change more keys, that holds the key, or that is Urgent.
+//     came before them, that would change more keys, that holds the key, or that is OverBudget.
 //
 // Two kinds of writer cannot count on fitting a whole attempt between two batches: a wide one, and one that has failed
 // to once. Those run ahead. They think while the readers do, keep their few reads, and wait at their late writes.
@@ -48,8 +48,8 @@ type Request struct {
 	Later []keys.Key
 	// Firm marks a start at the level All or above.
 	Firm bool
-	// Urgent passes every reader that yields, unless that is exempt from the budget.
-	Urgent bool
+	// OverBudget passes every reader that yields, unless that is exempt from the budget.
+	OverBudget bool
 	// ByAge marks the start of an attempt that will hold by age. It takes nothing yet.
 	ByAge bool
 	// Expected has the keys that such a run has read before.
@@ -76,6 +76,7 @@ type wait struct {
 	changes   []keys.Key // what it will change, while it waits with a batch
 	goesFirst bool       // it changes what its batch reads
 	passed    map[*Owner]bool
+	urgent    bool // see overrides
 }
 
 type obstacle struct {
@@ -107,7 +108,7 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		t.Leave(o)
 	}
 	if o.wait == nil {
-		o.wait = &wait{purpose: request.Purpose}
+		o.wait = &wait{purpose: request.Purpose, urgent: t.isUrgent(o, request)}
 	}
 	w := o.wait
 	if w.batch != nil {
@@ -294,11 +295,11 @@ func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 		holdsIt := slices.Contains(l.writers, o)
 		return o.last(l.readers, key, aReader, func(other *Owner) bool {
 			if other.ByAge {
-				return t.respects(o, request, other, l)
+				return t.respects(o, request, other, l) && !t.overrides(o, other)
 			}
 			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)
-			givesWay := holdsIt || smaller || o.cameBefore(other) || request.Urgent && !t.ExemptFromBudget(other, other.Aborts) || other.yielding() && !other.ahead
-			return !other.Yields || !givesWay
+			givesWay := holdsIt || smaller || o.cameBefore(other) || request.OverBudget && !t.ExemptFromBudget(other, other.Aborts) || other.yielding() && !other.ahead
+			return (!other.Yields || !givesWay) && !t.overrides(o, other)
 		})
 	}
 	return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, reader))
@@ -306,7 +307,9 @@ func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 
 func (t *Table) writerInTheWay(o *Owner, request Request) obstacle {
 	holder := func(key keys.Key, l *lock) obstacle {
-		return o.last(l.writers, key, aWriter, func(other *Owner) bool { return !other.yielding() })
+		return o.last(l.writers, key, aWriter, func(other *Owner) bool {
+			return !other.yielding() && !t.overrides(o, other)
+		})
 	}
 	turn := func(key keys.Key, l *lock) obstacle {
 		return cmp.Or(o.last(l.line[:l.olderInLine(o)], key, aPlaceInLine, (*Owner).Waits), holder(key, l))
