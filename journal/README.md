@@ -19,7 +19,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [rejoin-rule](rejoin-rule.md) | How does a voter return, when its disk may be an old copy? |
 | [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? *Partly superseded by leader-pipeline* |
 | [leader-pipeline](leader-pipeline.md) | What can other threads do for the deciding one, and how is a wrong commit kept out? |
-| [stalls-and-storms](stalls-and-storms.md) | What stopped or flooded a leader with a million live runs? |
+| [stalls-and-storms](stalls-and-storms.md) | What stopped or flooded a leader with a million live runs? *Partly superseded by the-last-stalls* |
+| [the-last-stalls](the-last-stalls.md) | How do an import's directories, a snapshot, the sweep and the search for deadlocks keep off the thread? |
 | [the-thread-waits-for-memory](the-thread-waits-for-memory.md) | Why was that thread slower in a cluster than in its benchmark, and what made it faster? |
 | [a-full-leader](a-full-leader.md) | What keeps a leader from accepting more than it can finish? |
 | [a-quiet-sequencer](a-quiet-sequencer.md) | Which wake-ups can an idle sequencer do without? |

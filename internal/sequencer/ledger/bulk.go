@@ -5,21 +5,31 @@ import (
 	"slices"
 )
 
-// A keySet is written by one thread, and may then be read by any.
+// A keySet has the keys that were added more often than removed. It is written by one thread, and may then be read by any.
+// In place of a version, its table has one more than a key's count.
 type keySet struct{ table versionTable }
 
 func (s *keySet) add(list []uint64) {
 	for group := range slices.Chunk(list, keysAhead) {
 		s.table.load(group)
 		for _, key := range group {
-			s.table.set(key, 1)
+			s.table.set(key, max(s.table.get(key), 1)+1)
 		}
 	}
 }
 
+func (s *keySet) remove(list []uint64) {
+	for _, key := range list {
+		s.table.set(key, s.table.get(key)-1)
+	}
+}
+
+// find returns a number for each key that is 0 unless it is in the set, or nil if none is.
+func (s *keySet) find(list []uint64) []uint64 { return s.table.changedAfter(1, list) }
+
 // among returns those of some keys that are in the set.
 func (s *keySet) among(list []uint64) (found []uint64) {
-	for i, version := range s.table.changedAfter(0, list) {
+	for i, version := range s.find(list) {
 		if version != 0 {
 			found = append(found, list[i])
 		}
@@ -28,7 +38,7 @@ func (s *keySet) among(list []uint64) (found []uint64) {
 }
 
 // A bulk is the keys of an import, which all changed at one version. If it has them as a set too, then a table can
-// answer from that at once, and take the lists in later.
+// answer from that at once, and take the lists in later. Those may then have keys that the set lacks, which have not changed.
 type bulk struct {
 	version uint64
 	set     *keySet
@@ -66,6 +76,9 @@ func (t *versionTable) merge() {
 func (t *versionTable) takeIn(b *bulk, enough int) {
 	for ; len(b.lists) > 0 && enough > 0; b.lists = b.lists[1:] {
 		for group := range slices.Chunk(b.lists[0], keysAhead) {
+			if b.set != nil {
+				group = b.set.among(group)
+			}
 			t.load(group)
 			for _, key := range group {
 				if t.get(key) < b.version {

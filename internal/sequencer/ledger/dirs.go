@@ -1,14 +1,34 @@
 package ledger
 
 import (
-	"fmt"
+	"maps"
 	"slices"
-	"strings"
 
-	"github.com/branchyard/branchyard/internal/workspace/keys"
-	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
+
+const dirParts = 4096
+
+// A dirTable counts the files and directories in each directory.
+//
+// A directory exists while a file lies under it. No branch can know whether it takes a directory's last file,
+// since two that each take one of the last two do not conflict. So the sequencer counts.
+type dirTable struct {
+	parts [dirParts]map[string]int64
+	// shared marks the parts that a snapshot has too. Those are copied before they change.
+	shared [dirParts]bool
+	size   int
+	// unmerged has the changes of published imports that the parts still lack.
+	unmerged []unmergedPlan
+	// watchers are kept true as the counts change.
+	watchers []*dirPlan
+}
+
+// An unmergedPlan never changes, except that its first so many changes are merged.
+type unmergedPlan struct {
+	*dirPlan
+	merged int
+}
 
 // childGain returns how a mutation changes the number of names in its directory.
 func childGain(m *pb.Mutation) int64 {
@@ -21,111 +41,96 @@ func childGain(m *pb.Mutation) int64 {
 	return 0
 }
 
-func (s *State) countChildren(dir string, gain int64) {
-	if count := s.dirs[dir] + gain; count == 0 {
-		delete(s.dirs, dir)
+func (t *dirTable) count(dir string) int64 {
+	count := t.parts[hashID(dir)%dirParts][dir]
+	for _, plan := range t.unmerged {
+		if c := plan.byDir[dir]; c != nil && c.number >= plan.merged {
+			count += c.gain
+		}
+	}
+	return count
+}
+
+func (t *dirTable) add(dir string, gain int64) {
+	t.addToPart(dir, gain)
+	for _, plan := range t.watchers {
+		if plan.byDir[dir] != nil {
+			plan.add(dir, 0)
+		}
+	}
+}
+
+func (t *dirTable) addToPart(dir string, gain int64) {
+	i := hashID(dir) % dirParts
+	if t.parts[i] == nil {
+		t.parts[i] = map[string]int64{}
+	} else if t.shared[i] {
+		t.parts[i] = maps.Clone(t.parts[i])
+	}
+	t.shared[i] = false
+	t.size -= len(t.parts[i])
+	addCount(t.parts[i], dir, gain)
+	t.size += len(t.parts[i])
+}
+
+func addCount(counts map[string]int64, dir string, gain int64) {
+	if count := counts[dir] + gain; count == 0 {
+		delete(counts, dir)
 	} else {
-		s.dirs[dir] = count
+		counts[dir] = count
 	}
 }
 
-// withDirs returns a commit's mutations with the directories that it removes first and those that it adds last.
-//
-// A directory exists while a file lies under it. No branch can know whether it takes a directory's last file,
-// since two that each take one of the last two do not conflict. So the sequencer counts.
-func (s *State) withDirs(mutations []*pb.Mutation, chunks []*pb.ChunkSummary) ([]*pb.Mutation, error) {
-	if len(chunks) == 0 && !slices.ContainsFunc(mutations, func(m *pb.Mutation) bool { return childGain(m) != 0 }) {
-		return mutations, nil
-	}
-	files, dirs, size := 0, 0, 0
-	for _, chunk := range chunks {
-		files += len(chunk.Puts) + len(chunk.Deletes)
-		dirs += len(chunk.Dirs)
-	}
-	counts := dirCounts{state: s.dirs, places: make(map[string]int, dirs), changed: make([]dirCount, 0, dirs)}
-	for _, chunk := range chunks {
-		for i, dir := range chunk.Dirs {
-			size += counts.propagate(dir, chunk.Gains[i])
-			if err := limits.CheckDirs(size, files); err != nil {
-				return nil, err
-			}
-		}
-	}
-	for _, m := range mutations {
-		if gain := childGain(m); gain != 0 {
-			size += counts.propagate(keys.Parent(m.Key), gain)
-			if err := limits.CheckDirs(size, files); err != nil {
-				return nil, err
-			}
-		}
-	}
-	for _, m := range mutations {
-		if m.Op == pb.Mutation_PUT_FILE && counts.of(m.Key).after > 0 {
-			return nil, fileAndDir(m.Key)
-		}
-	}
-	flipped := slices.DeleteFunc(counts.changed, func(c dirCount) bool {
-		return c.after >= 0 && (c.dir == "" || c.before > 0 == (c.after > 0))
-	})
-	slices.SortFunc(flipped, func(a, b dirCount) int { return strings.Compare(a.dir, b.dir) })
-	var removed, added []*pb.Mutation
-	for _, c := range flipped {
-		switch {
-		case c.after < 0:
-			return nil, fmt.Errorf("the commit deletes more files than the directory %q has", c.dir)
-		case c.after > 0:
-			added = append(added, &pb.Mutation{Op: pb.Mutation_ADD_DIR, Key: c.dir})
-		default:
-			removed = append(removed, &pb.Mutation{Op: pb.Mutation_REMOVE_DIR, Key: c.dir})
-		}
-	}
-	return slices.Concat(removed, mutations, added), nil
+func (t *dirTable) unwatch(plan *dirPlan) {
+	t.watchers = slices.DeleteFunc(t.watchers, func(other *dirPlan) bool { return other == plan })
 }
 
-// dirCounts has the number of names in some directories, before a commit and after it.
-type dirCounts struct {
-	state   map[string]int64
-	changed []dirCount
-	places  map[string]int // in changed
-}
-
-type dirCount struct {
-	dir           string
-	before, after int64
-}
-
-func (d *dirCounts) of(dir string) *dirCount {
-	place, found := d.places[dir]
-	if !found {
-		count := d.state[dir]
-		place = len(d.changed)
-		d.places[dir], d.changed = place, append(d.changed, dirCount{dir, count, count})
-	}
-	return &d.changed[place]
-}
-
-// dirRecordBytes is what a directory's mutation takes besides its path.
-const dirRecordBytes = 8
-
-// propagate adds to a directory's count, and to its parent's if it thereby appears or vanishes.
-// It returns by how much that changes the size of the directories' mutations.
-func (d *dirCounts) propagate(dir string, gain int64) (size int) {
-	for {
-		c := d.of(dir)
-		existed := c.after > 0
-		c.after += gain
-		if dir == "" || existed == (c.after > 0) {
-			return size
-		}
-		if existed == (c.before > 0) {
-			size += len(dir) + dirRecordBytes
-		} else {
-			size -= len(dir) + dirRecordBytes
-		}
-		dir, gain = keys.Parent(dir), max(-1, min(gain, 1))
+// attach applies a whole plan in constant time. The other watchers must then look at all their directories again.
+func (t *dirTable) attach(plan *dirPlan) {
+	t.unwatch(plan)
+	t.unmerged = append(t.unmerged, unmergedPlan{dirPlan: plan})
+	for _, other := range t.watchers {
+		other.unchecked = len(other.changes)
 	}
 }
 
-func fileAndDir(path string) error {
-	return fmt.Errorf("%q would be both a file and a directory", path)
+// merge moves up to so many changes of an attached plan into the parts. No count changes.
+func (t *dirTable) merge(most int) {
+	if len(t.unmerged) == 0 {
+		return
+	}
+	plan := &t.unmerged[0]
+	for _, c := range firstFew(plan.changes[plan.merged:], most) {
+		t.addToPart(c.dir, c.gain)
+		plan.merged++
+	}
+	if plan.merged == len(plan.changes) {
+		t.unmerged = slices.Delete(t.unmerged, 0, 1)
+	}
+}
+
+// frozenDirs is a dirTable as it was. Any thread may read it.
+type frozenDirs struct {
+	parts    [dirParts]map[string]int64
+	unmerged []unmergedPlan
+}
+
+func (t *dirTable) freeze() *frozenDirs {
+	for i := range t.shared {
+		t.shared[i] = true
+	}
+	return &frozenDirs{t.parts, slices.Clone(t.unmerged)}
+}
+
+func (f *frozenDirs) counts() map[string]int64 {
+	counts := map[string]int64{}
+	for _, part := range &f.parts {
+		maps.Copy(counts, part)
+	}
+	for _, plan := range f.unmerged {
+		for _, c := range plan.changes[plan.merged:] {
+			addCount(counts, c.dir, c.gain)
+		}
+	}
+	return counts
 }

@@ -59,22 +59,15 @@ func prepare(commit *pb.Commit) prepared {
 	if len(commit.Reads) <= keysAhead { // nearly all are listed
 		p.implied.keys = slices.DeleteFunc(p.implied.keys, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
 	}
-	p.measure(commit)
+	p.measure(commit, commit.Mutations)
 	return p
 }
 
-// completed returns p for the commit as it will be logged. It costs what it did when it was submitted.
-func (p *prepared) completed(commit *pb.Commit) *prepared {
-	next := &prepared{cost: p.cost}
-	next.measure(commit)
-	return next
-}
-
 // measure sets what depends on the mutations' final form.
-func (p *prepared) measure(commit *pb.Commit) {
-	p.effects = effectsOf(commit.Mutations, make([]keys.Key, 0, 8*len(commit.Mutations)))
+func (p *prepared) measure(commit *pb.Commit, mutations []*pb.Mutation) {
+	p.effects = effectsOf(mutations, make([]keys.Key, 0, 8*len(mutations)))
 	p.loggedBytes = searchBytes(commit) + 8*len(commit.Reads) + len(commit.GetPolicy())
-	for _, m := range commit.Mutations {
+	for _, m := range mutations {
 		p.loggedBytes += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()
 		p.staged = p.staged || m.Body.GetSerial() != 0
 	}

@@ -46,9 +46,10 @@ func (cv *commitValidator) addChunk(r *run, add *pb.AddChunk) *pb.Response {
 			r.imported[keys.File(m.Key)] = m.Op == pb.Mutation_PUT_FILE
 		}
 	}
+	s.dropPublication(r) // it judged its directories without these files
 	chunk := &pb.Chunk{Serial: r.Serial, Number: add.Number, Head: s.head, Mutations: add.Mutations}
 	cv.log(&pb.Record{Kind: &pb.Record_Chunk{Chunk: chunk}})
-	r.age = 0
+	r.since = s.swept
 	return &pb.Response{}
 }
 
@@ -91,22 +92,18 @@ func (s *State) checkChunk(r *run, mutations []*pb.Mutation) error {
 		if len(m.Body.GetDelta()) > 0 {
 			return fmt.Errorf("a chunk cannot hold a delta, and %q has one", m.Key)
 		}
-		if m.Op == pb.Mutation_PUT_FILE && s.dirs[m.Key] > 0 {
+		if m.Op == pb.Mutation_PUT_FILE && s.dirs.count(m.Key) > 0 {
 			return fileAndDir(m.Key)
 		}
 	}
 	return checkAgainstChunks(r, mutations)
 }
 
-// checkAgainstChunks refuses a path that a chunk already has, and a directory where a chunk puts a file.
+// checkAgainstChunks refuses a path that a chunk already has.
 func checkAgainstChunks(r *run, mutations []*pb.Mutation) error {
 	imported := r.importedFiles()
 	for _, m := range mutations {
-		puts, found := imported[keys.File(m.Key)]
-		switch {
-		case m.Op == pb.Mutation_ADD_DIR && puts:
-			return fileAndDir(m.Key)
-		case m.Op <= pb.Mutation_DELETE_FILE && found:
+		if _, found := imported[keys.File(m.Key)]; found && m.Op <= pb.Mutation_DELETE_FILE {
 			return fmt.Errorf("the import has %q twice", m.Key)
 		}
 	}

@@ -48,7 +48,7 @@ func (rm *runManager) killedPart(c *call) bool {
 }
 
 func (rm *runManager) killOldest(t *tenant) (killed []*api.LiveRun) {
-	for r := range rm.state.runs.from(t.killedBelow) {
+	for r := range rm.state.runs.between(t.killedBelow, rm.state.runs.nextSerial) {
 		if t.live == 0 || len(killed) == killedAtOnce {
 			break
 		} else if r.tenant == t {

@@ -39,9 +39,10 @@ func (rm *runManager) expireOrphan(r *run) bool {
 	if _, offered := rm.offers[r.Serial]; offered {
 		limit = longestWaitForRoom
 	}
-	if r.age < limit {
+	age := rm.state.ageOf(r)
+	if age < limit {
 		return false
 	}
-	rm.killLost(r, fmt.Sprintf("was lost, and no worker started the run again within %v", r.age.Truncate(time.Second)))
+	rm.killLost(r, fmt.Sprintf("was lost, and no worker started the run again within %v", age.Truncate(time.Second)))
 	return true
 }

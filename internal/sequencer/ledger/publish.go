@@ -11,16 +11,23 @@ import (
 //
 // One commit publishes millions of keys, and other commits must not wait while they are validated and marked. So the
 // leader goes through the chunks in steps, between other calls. It validates each chunk's reads and from then on
-// watches them, and it collects the changed keys in a set. The commit then only looks at the watch, and attaches the
-// set to the index. None of this is logged, and a new leader starts again.
+// watches them, and it collects the changed keys in a set. It plans the directories, and other commits keep that plan true.
+// The commit then only looks at the watch, and attaches the set to the index and the plan to the table of directories.
+// None of this is logged, and a new leader starts again.
 
 // defaultImportStep is a few milliseconds' work.
 const defaultImportStep = 1 << 15
+
+// dirWork is how many keys take as long as a directory.
+const dirWork = 8
+
+func dirsPerStep(step int) int { return (step + dirWork - 1) / dirWork }
 
 // A publication is what a leader has worked out about an import's first chunks.
 type publication struct {
 	reads        *watch
 	changes      *keySet
+	dirs         chunkPlanner
 	chunks, step int
 }
 
@@ -32,19 +39,23 @@ func importKeys(chunks []*pb.ChunkSummary) (count int) {
 }
 
 // preparesImport reports whether a call is to publish more than fits a step. If so it has taken one, and the call
-// will be decided again. An import with no other run live keeps nobody waiting.
+// will be decided again.
 func (cv *commitValidator) preparesImport(r *run, c *call) bool {
 	s := cv.state
 	if c.commit == nil || len(r.chunks) == 0 {
 		return false
 	}
 	if r.publication == nil {
-		if s.runs.count == 1 || importKeys(r.chunks) <= cv.options.ImportStep {
+		if importKeys(r.chunks) <= cv.options.ImportStep {
 			return false
 		}
-		r.publication = &publication{reads: s.changed.watch(), changes: &keySet{}, step: cv.options.ImportStep}
+		r.publication = s.newPublication(r, cv.options.ImportStep)
 	}
-	work := s.prepareChunks(r, cv.options.ImportStep)
+	dirs, _ := r.publication.dirs.advance(r.chunks, dirsPerStep(cv.options.ImportStep)) // the commit meets any error again
+	work := dirWork * dirs
+	if work == 0 && s.tracksKeys(r) {
+		work = s.prepareChunks(r, cv.options.ImportStep)
+	}
 	if work == 0 {
 		return false
 	}
@@ -59,6 +70,16 @@ func (cv *commitValidator) preparesImport(r *run, c *call) bool {
 	}
 	return true
 }
+
+func (s *State) newPublication(r *run, step int) *publication {
+	plan := newDirPlan(&s.dirs, r)
+	plan.keys = &keySet{}
+	s.dirs.watchers = append(s.dirs.watchers, plan)
+	return &publication{reads: s.changed.watch(), changes: plan.keys, dirs: chunkPlanner{dirPlan: plan}, step: step}
+}
+
+// tracksKeys reports whether a run's publication needs its chunks' keys. With no other run live, nobody can ask about them.
+func (s *State) tracksKeys(r *run) bool { return r.publication != nil && s.runs.count > 1 }
 
 // prepareChunks adds chunks to a run's publication until it has taken so many keys, and returns how many it took.
 func (s *State) prepareChunks(r *run, enough int) (taken int) {
@@ -78,7 +99,7 @@ func (s *State) prepareChunks(r *run, enough int) (taken int) {
 
 // staleInChunks returns some of the keys that changed under a run's chunks, if any did.
 func (s *State) staleInChunks(r *run) []*pb.Stale {
-	if p := r.publication; p != nil {
+	if p := r.publication; s.tracksKeys(r) {
 		s.prepareChunks(r, importKeys(r.chunks)+len(r.chunks))
 		var copies []*pb.Stale // since a reply's are named, and then encoded on another thread
 		for _, stale := range p.reads.stale {
@@ -108,27 +129,38 @@ func (s *State) appendChunkChanges(changed []keys.Key, r *run) []keys.Key {
 
 // dropChunks follows the end of an attempt.
 func (s *State) dropChunks(r *run) {
-	if r.publication != nil {
-		s.changed.unwatch(r.publication.reads)
-	}
-	r.chunks, r.imported, r.publication = nil, nil, nil
+	s.dropPublication(r)
+	r.chunks, r.imported = nil, nil
 }
 
-// publish applies a run's chunks at the head.
+func (s *State) dropPublication(r *run) {
+	if p := r.publication; p != nil {
+		s.changed.unwatch(p.reads)
+		s.dirs.unwatch(p.dirs.dirPlan)
+		r.publication = nil
+	}
+}
+
+// publish applies a run's chunks at the head, apart from their directories.
 func (s *State) publish(r *run) {
 	s.markChunksChanged(r)
+	for path := range s.edited {
+		if s.chunksChange(r, keys.Base(path)) {
+			delete(s.edited, path)
+		}
+	}
 	for _, chunk := range r.chunks {
-		for i, dir := range chunk.Dirs {
-			s.countChildren(dir, chunk.Gains[i])
-		}
-		for path := range s.edited {
-			if _, replaced := slices.BinarySearch(chunk.Changes, keys.Base(path)); replaced {
-				delete(s.edited, path)
-			}
-		}
 		r.charge(chunk.Bytes)
 	}
 	s.dropChunks(r)
+}
+
+func (s *State) chunksChange(r *run, key keys.Key) bool {
+	one := []keys.Key{key}
+	if s.tracksKeys(r) {
+		return r.publication.changes.find(one) != nil
+	}
+	return slices.ContainsFunc(r.chunks, func(chunk *pb.ChunkSummary) bool { return meets(chunk.Changes, one) })
 }
 
 func (s *State) markChunksChanged(r *run) {
@@ -145,8 +177,10 @@ func (s *State) markChunksChanged(r *run) {
 		s.feed.add(chunk.Changes...)
 		changes.lists = append(changes.lists, chunk.Changes)
 	}
-	if r.publication != nil {
-		changes.set, changes.step = r.publication.changes, r.publication.step
+	if p := r.publication; p != nil {
+		s.feed.add(p.dirs.keyList...)
+		changes.lists = slices.AppendSeq(changes.lists, slices.Chunk(p.dirs.keyList, p.step))
+		changes.set, changes.step = p.changes, p.step
 	}
 	s.changed.addBulk(changes)
 }

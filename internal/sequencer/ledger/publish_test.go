@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -99,19 +98,4 @@ func TestALargeImportWaitsForTheHolderOfOneOfItsKeys(t *testing.T) {
 	published := importer.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: 200}}).waits()
 	holder.submit(files("d/7-7"), create("other")).commits()
 	same(t, published.commits().Version, 2)
-}
-
-func TestKnownAnImportsDirectoriesAreMadeInOneStep(t *testing.T) {
-	made := func(chunks uint32) int {
-		c := newCluster(t, Options{})
-		a := c.start("import")
-		c.start("live")
-		for number := range chunks {
-			a.chunk(number, create(fmt.Sprint(number, "/file"))).ok()
-		}
-		a.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: chunks}}).commits()
-		return len(c.ends["import"].Commit.Mutations)
-	}
-	small, large := made(100), made(400)
-	known.Issue(t, large < 2*small, "the last step made", small, "directories for 100 chunks, and", large, "for 400")
 }

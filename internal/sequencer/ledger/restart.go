@@ -79,7 +79,7 @@ func (rm *runManager) restart(r *run, c *call) *pb.Response {
 func (s *State) applyOrphaned(orphaned *pb.Orphaned) {
 	r := s.runs.logged(orphaned.Serial)
 	r.began = &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Reserving: r.began.GetReserving()}
-	r.orphaned, r.state, r.age, r.breached = true, aborted, 0, nil
+	r.orphaned, r.state, r.since, r.breached = true, aborted, s.swept, nil
 	s.dropChunks(r)
 	s.feed.add(keys.Run(r.Serial))
 	s.withdraw(r)

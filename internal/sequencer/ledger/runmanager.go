@@ -14,6 +14,8 @@ type runManager struct {
 	held     []*call // calls that wait for a run's end, soonest due first
 	refusals refusals
 	offers   offers
+	pass     sweepPass
+	oldest   oldestForks
 }
 
 func (rm *runManager) getRun(c *call, get *pb.GetRun) {

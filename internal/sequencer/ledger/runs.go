@@ -38,7 +38,7 @@ type run struct {
 	state    runState
 	named    bool          // by a record since its acceptance, perhaps. Otherwise a snapshot need read no further
 	orphaned bool          // see restart.go
-	age      time.Duration // of the attempt, waits left out. Only a leader sets it, or wait
+	since    time.Duration // see ageOf. Only a leader sets it, or wait
 	wait     *wait
 
 	endedKey  uint64 // its id in State.ended
@@ -103,7 +103,7 @@ func newRun(accepted *pb.Accepted) *run {
 }
 
 func (s *State) add(r *run, t *tenant) *run {
-	r.tenant, r.fork = t, s.head
+	r.tenant, r.fork, r.since = t, s.head, s.swept
 	r.tenant.live++
 	if r.Bookkeeping {
 		r.tenant.bookkeeping++
@@ -123,7 +123,7 @@ func (s *State) applyAborted(abort *pb.Aborted) {
 
 func (s *State) applyBegan(began *pb.Began) {
 	r := s.runs.logged(began.Serial)
-	r.state, r.began, r.age = running, began, 0
+	r.state, r.began, r.since = running, began, s.swept
 	if !began.Repair {
 		r.fork = s.head
 	}

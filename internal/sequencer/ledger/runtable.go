@@ -22,6 +22,7 @@ type runTable struct {
 	ids        [1 << idPartBits]idPart
 	count      int
 	nextSerial uint64
+	frozen     []*frozenRuns // that may not have been read yet
 }
 
 // An idPart has the runs whose ids' hashes start alike. Each part grows by itself, so that no step is long.
@@ -137,34 +138,37 @@ func (t *runTable) remove(r *run) {
 	}
 }
 
-// logged returns the run that a record names.
+// logged returns the run that a record names. What the log determines of a run may be changed only after this call.
 func (t *runTable) logged(serial uint64) *run {
 	r := t.bySerial(serial)
 	if r == nil {
 		panic(fmt.Sprintf("ledger: a record names run %d, which is not live", serial))
 	}
+	t.preserve(r)
 	r.named = true
 	return r
 }
 
 // all yields the runs, oldest first. The caller may end any of them.
-func (t *runTable) all() iter.Seq[*run] { return t.from(0) }
+func (t *runTable) all() iter.Seq[*run] { return t.between(0, t.nextSerial) }
 
-// from is all, but may leave out those below a serial.
-func (t *runTable) from(serial uint64) iter.Seq[*run] {
+// between is all for the serials from first to before end.
+func (t *runTable) between(first, end uint64) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
 		var room [pageRuns]uintptr
-		for _, page := range t.pages[min(max(serial/pageRuns, t.firstPage)-t.firstPage, uint64(len(t.pages))):] {
-			if page == nil {
+		pages, firstPage := t.pages, t.firstPage
+		for number := max(first/pageRuns, firstPage); number < firstPage+uint64(len(pages)); number++ {
+			page, start := pages[number-firstPage], number*pageRuns
+			if page == nil || start >= end {
 				continue
 			}
-			lines := prefetch.List(room[:0])
-			for _, r := range &page.runs {
+			runs, lines := page.runs[max(first, start)-start:min(end-start, pageRuns)], prefetch.List(room[:0])
+			for _, r := range runs {
 				lines = prefetch.AddStart(lines, r)
 			}
 			lines.Load()
-			for i := range pageRuns {
-				if r := page.runs[i]; r != nil && !yield(r) {
+			for _, r := range runs {
+				if r != nil && !yield(r) {
 					return
 				}
 			}

@@ -21,21 +21,14 @@ const snapshotFormat = "branchyard ledger 1\n"
 
 type snapshot struct {
 	header         *pb.LedgerSnapshot
-	runs           []runSnapshot
-	dirs           map[string]int64
+	runs           *frozenRuns
+	dirs           *frozenDirs
 	edited         map[string]edit.Snapshot
 	changed, ended *frozenTable
 	newest         *pb.Commit
 }
 
-// A runSnapshot is small, since there may be a million. Most have nothing but an acceptance and a fork.
-type runSnapshot struct {
-	accepted *pb.Accepted
-	fork     uint64
-	rest     *pb.RunSnapshot
-}
-
-// Snapshot captures the state as of Index. It copies only the run table and the directory counts.
+// Snapshot captures the state as of Index. It copies none of the large tables.
 // The result may be written once, from another goroutine, while the state goes on changing.
 // A leader's may be written only after all that it had decided is sealed.
 func (s *State) Snapshot() io.WriterTo {
@@ -48,16 +41,9 @@ func (s *State) Snapshot() io.WriterTo {
 		header.Totals = append(header.Totals, &pb.LedgerSnapshot_TenantTotals{Tenant: t.Name, Commits: t.commits, Cost: t.cost, Bytes: t.bytes, Charges: t.attached.encode()})
 	}
 	snap := &snapshot{
-		header: header, runs: make([]runSnapshot, 0, s.runs.count), dirs: maps.Clone(s.dirs),
+		header: header, runs: s.runs.freeze(), dirs: s.dirs.freeze(),
 		edited: make(map[string]edit.Snapshot, len(s.edited)), changed: s.changed.freeze(s.head), ended: s.ended.freeze(s.index),
 		newest: s.newest,
-	}
-	for r := range s.runs.all() {
-		saved := runSnapshot{accepted: r.Accepted, fork: r.fork}
-		if r.named {
-			saved.rest = r.rest()
-		}
-		snap.runs = append(snap.runs, saved)
 	}
 	for path, file := range s.edited {
 		snap.edited[path] = file.Snapshot()
@@ -79,7 +65,7 @@ func (r *run) rest() *pb.RunSnapshot {
 
 // SnapshotBytes estimates the size of a snapshot.
 func (s *State) SnapshotBytes() int {
-	return 16*(s.changed.remembered()+s.ended.remembered()) + 40*len(s.dirs) + 128*s.runs.count
+	return 16*(s.changed.remembered()+s.ended.remembered()) + 40*s.dirs.size + 128*s.runs.count
 }
 
 func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
@@ -87,16 +73,18 @@ func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
 	e.write([]byte(snapshotFormat))
 	snap.header.Hash = snap.newest.GetHash()
 	e.message(snap.header)
-	e.number(uint64(len(snap.runs)))
-	for _, r := range snap.runs {
+	runs := snap.runs.all()
+	e.number(uint64(len(runs)))
+	for _, r := range runs {
 		saved := cmp.Or(r.rest, &pb.RunSnapshot{})
 		saved.Accepted, saved.Fork = r.accepted, r.fork
 		e.message(saved)
 	}
-	e.number(uint64(len(snap.dirs)))
-	for _, dir := range slices.Sorted(maps.Keys(snap.dirs)) {
+	dirs := snap.dirs.counts()
+	e.number(uint64(len(dirs)))
+	for _, dir := range slices.Sorted(maps.Keys(dirs)) {
 		e.bytes([]byte(dir))
-		e.number(uint64(snap.dirs[dir]))
+		e.number(uint64(dirs[dir]))
 	}
 	e.number(uint64(len(snap.edited)))
 	for _, path := range slices.Sorted(maps.Keys(snap.edited)) {
@@ -147,7 +135,7 @@ func Restore(r io.Reader) (*State, error) {
 	s.runs.nextSerial = header.NextSerial
 	for range d.list {
 		dir := string(d.bytes())
-		s.dirs[dir] = int64(d.number())
+		s.dirs.add(dir, int64(d.number()))
 	}
 	for range d.list {
 		path, file := string(d.bytes()), &edit.History{}

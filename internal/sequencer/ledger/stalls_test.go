@@ -149,7 +149,7 @@ func (w *stallWatch) submit(attempt *pb.Attempt, commit *pb.Commit) {
 func (w *stallWatch) fill() {
 	s := w.state
 	for i := range 1_000_000 {
-		s.countChildren(fmt.Sprintf("src/%d/%d", i/100, i), 20)
+		s.dirs.add(fmt.Sprintf("src/%d/%d", i/100, i), 20)
 	}
 	for i := range 16_000_000 {
 		s.changed.table.set(rand.Uint64(), uint64(1+i/6))

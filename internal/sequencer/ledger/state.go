@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/prefetch"
@@ -24,7 +25,7 @@ type State struct {
 	keyIndex    *Index
 	changed     *validator // key to version
 	feed        changeFeed
-	dirs        map[string]int64         // how many files and directories each directory has
+	dirs        dirTable
 	edited      map[string]*edit.History // files whose recent edits a live attempt may have missed
 	editedFiles keyFilter                // their File keys, and perhaps more
 
@@ -37,6 +38,9 @@ type State struct {
 	nodes   map[string]*pb.Node
 	leases  map[uint64]bool // of those, by leaseOf
 	fenced  []*pb.Fenced    // oldest first
+
+	// swept is a leader's clock at its last sweep, and 0 on a follower.
+	swept time.Duration
 
 	// Of the batch being applied.
 	applying uint64 // its index
@@ -59,7 +63,6 @@ func newState(config *pb.Config) *State {
 	s := &State{
 		marks:        &pb.Marks{},
 		changed:      newValidator(),
-		dirs:         map[string]int64{},
 		edited:       map[string]*edit.History{},
 		runs:         newRunTable(),
 		ended:        newValidator(),
@@ -154,13 +157,22 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 	s.head, s.newest = commit.Version, commit
 	r.tenant.commits++
 	r.tenant.cost += uint64(end.Receipt.Cost)
+	own := commit.Mutations
+	switch {
+	case r.publication != nil:
+		own = r.publication.dirs.own
+		s.dirs.attach(r.publication.dirs.dirPlan)
+		r.charge(r.publication.dirs.storedBytes)
+	case !e.plain || len(r.chunks) > 0:
+		s.applyToDirs(r.chunks, own)
+	}
 	if len(r.chunks) > 0 {
 		s.publish(r)
 	}
 	s.markChanged(e.changed)
 	r.charge(e.storedBytes)
 	if !e.plain || slices.ContainsFunc(e.changed, s.editedFiles.mayHave) {
-		s.applyToDirsAndEdits(commit.Mutations)
+		s.applyToEdits(own)
 	}
 	if commit.Policy != nil {
 		s.markChanged([]keys.Key{keys.Policy()})
@@ -177,11 +189,21 @@ func (r *run) charge(bytes uint64) {
 	}
 }
 
-func (s *State) applyToDirsAndEdits(mutations []*pb.Mutation) {
+func (s *State) applyToDirs(chunks []*pb.ChunkSummary, mutations []*pb.Mutation) {
+	for _, chunk := range chunks {
+		for i, dir := range chunk.Dirs {
+			s.dirs.add(dir, chunk.Gains[i])
+		}
+	}
 	for _, m := range mutations {
 		if gain := childGain(m); gain != 0 {
-			s.countChildren(keys.Parent(m.Key), gain)
+			s.dirs.add(keys.Parent(m.Key), gain)
 		}
+	}
+}
+
+func (s *State) applyToEdits(mutations []*pb.Mutation) {
+	for _, m := range mutations {
 		switch m.Op {
 		case pb.Mutation_PUT_FILE, pb.Mutation_DELETE_FILE:
 			delete(s.edited, m.Key)

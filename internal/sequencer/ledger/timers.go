@@ -1,21 +1,12 @@
 package ledger
 
 import (
-	"cmp"
-	"fmt"
 	"time"
 
-	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (
-	sweepPeriod = time.Second
-	// A worker enforces time limits. The sequencer ends an attempt only this long after its limit, which
-	// leaves room to wait for a sandbox and to stage. Others wait for a holder, so it gets less.
-	backstopSlack = 10 * time.Minute
-	holderSlack   = 2 * time.Minute
 	// endedMemory is how old an Accept's look at the stores may be.
 	endedMemory = 30 * time.Second
 	// The log is kept a little for a lost replica, which may be restarting, and longer for one that is up and
@@ -39,9 +30,9 @@ func (l *Leader) runTimers() {
 	l.scheduler.parking.Tick(l.clock, l.scheduler.slowCommits())
 	l.scheduler.balanceShares()
 	l.nodes.expireLeases()
-	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {
-		l.swept, l.nodes.use, l.draft.slabs = l.clock, nil, slabs{}
-		l.logMarks(l.runs.sweepRuns(elapsed))
+	if elapsed := l.clock - l.state.swept; elapsed >= sweepPeriod {
+		l.state.swept, l.nodes.use, l.draft.slabs = l.clock, nil, slabs{}
+		l.logMarks(l.runs.sweepRuns())
 		l.runs.offers.forgetOld(l.clock)
 		l.nodes.noteMoves()
 		l.nodes.judgeHealth(elapsed)
@@ -51,47 +42,9 @@ func (l *Leader) runTimers() {
 	}
 }
 
-// sweepRuns ends the runs that their workers have failed to end, and returns the oldest fork of the
-// rest, and of those that hold keys.
-func (rm *runManager) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64) {
-	oldest, oldestHolding = rm.state.head, rm.state.head
-	for r := range rm.state.runs.all() {
-		if r.wait == nil {
-			r.age += elapsed
-		}
-		if rm.expireOrphan(r) {
-			continue
-		}
-		if r.age > holderSlack && rm.expireAttempt(r) {
-			continue
-		}
-		// A run that waits to start afresh will get a new fork, however long the line is.
-		if r.fork >= oldestHolding || r.wait.retry() != nil && !r.wait.retry().Repair {
-			continue
-		}
-		if oldest = min(oldest, r.fork); r.owner.Count() > 0 {
-			oldestHolding = r.fork
-		}
-	}
-	return oldest, oldestHolding
-}
-
-// expireAttempt reports whether it killed a run that is far past its time limit.
-func (rm *runManager) expireAttempt(r *run) bool {
-	limit, slack := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.DefaultTimeout), backstopSlack
-	if r.owner.Count() > 0 {
-		slack = holderSlack
-	}
-	if r.age <= limit+slack {
-		return false
-	}
-	rm.killRun(r, api.ReasonTimeLimit, fmt.Sprintf("It had not ended %v after its time limit of %v.", slack, limit))
-	return true
-}
-
 // logMarks lets every sequencer forget what no live attempt can need.
-func (l *Leader) logMarks(oldest, oldestHolding uint64) {
-	s := l.state
+func (l *Leader) logMarks(forks oldestForks) {
+	s, oldest := l.state, forks.any
 	l.past = append(l.past, moment{l.clock, s.dataIndex})
 	for len(l.past) > 1 && l.past[1].clock <= l.clock-laggardGrace {
 		l.past = l.past[1:]
@@ -106,7 +59,7 @@ func (l *Leader) logMarks(oldest, oldestHolding uint64) {
 		marks.DurableIndex = max(marks.DurableIndex, l.trimmable())
 	}
 	if s.changed.remembered() > l.options.RememberedKeys {
-		marks.ForgottenVersion = max(marks.ForgottenVersion, min((marks.ForgottenVersion+s.head)/2, oldestHolding))
+		marks.ForgottenVersion = max(marks.ForgottenVersion, min((marks.ForgottenVersion+s.head)/2, forks.holding))
 	}
 	if !marks.EqualVT(s.marks) {
 		l.log(&pb.Record{Kind: &pb.Record_Marks{Marks: marks}})

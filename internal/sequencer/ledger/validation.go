@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/workspace/edit"
@@ -36,23 +37,45 @@ func (cv *commitValidator) validate(r *run, c *call) []*pb.Stale {
 	return stale
 }
 
-// complete rebases a commit's edits and adds its directories. It returns nil, or else the answer.
-func (cv *commitValidator) complete(r *run, commit *pb.Commit) *pb.Response {
-	mutations, stale, err := cv.rebase(commit.Mutations)
+// complete rebases a commit's edits and adds its directories. It returns p for the result, or else the answer.
+func (cv *commitValidator) complete(r *run, commit *pb.Commit, p *prepared) (*prepared, *pb.Response) {
+	own, stale, err := cv.rebase(commit.Mutations)
 	if len(stale) > 0 {
-		return conflict(stale)
-	}
-	if err == nil {
-		mutations, err = cv.state.withDirs(mutations, r.chunks)
+		return nil, conflict(stale)
 	}
 	if err == nil && len(r.chunks) > 0 {
-		err = checkAgainstChunks(r, mutations)
+		err = checkAgainstChunks(r, own)
+	}
+	if err == nil {
+		commit.Mutations, err = cv.withDirs(r, own)
 	}
 	if err != nil {
-		return invalid(err)
+		return nil, invalid(err)
 	}
-	commit.Mutations = mutations
-	return nil
+	completed := &prepared{cost: p.cost} // it costs what it did when it was submitted
+	if r.publication == nil {
+		completed.measure(commit, commit.Mutations)
+	} else { // which has the directories' effects
+		completed.measure(commit, own)
+		completed.loggedBytes += r.publication.dirs.bytes
+	}
+	return completed, nil
+}
+
+func (cv *commitValidator) withDirs(r *run, mutations []*pb.Mutation) ([]*pb.Mutation, error) {
+	var planner *chunkPlanner
+	switch {
+	case r.publication != nil:
+		planner = &r.publication.dirs
+	case len(r.chunks) > 0 || slices.ContainsFunc(mutations, func(m *pb.Mutation) bool { return childGain(m) != 0 }):
+		planner = &chunkPlanner{dirPlan: newDirPlan(&cv.state.dirs, r)}
+	default:
+		return mutations, nil
+	}
+	if _, err := planner.advance(r.chunks, math.MaxInt); err != nil {
+		return nil, err
+	}
+	return planner.finish(mutations)
 }
 
 // rebase returns the mutations with each edit moved past those committed since its base.

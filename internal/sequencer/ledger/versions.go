@@ -130,7 +130,7 @@ func (t *versionTable) changedAfter(since uint64, wanted []uint64) (versions []u
 		if b.version <= since {
 			continue
 		}
-		for i, inSet := range b.set.table.changedAfter(0, wanted) {
+		for i, inSet := range b.set.find(wanted) {
 			if inSet != 0 {
 				note(i, b.version)
 			}
