@@ -222,8 +222,9 @@ func TestALaggingFloodKeepsOnlyItsNarrowReservations(t *testing.T) {
 			version := c.start(fmt.Sprint("winner", i)).submit(nil).commits().Version
 			a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Conflicts: []*api.Conflict{{Path: "p", Version: version}}}}})
 		}
+		slow := c.startAs("other", "quiet")
 		c.flow(10, map[string]int{api.DefaultTenant: 100})
-		quiet := c.startAs("other", "quiet").submit(nil, create("f0"))
+		quiet := slow.submit(nil, create("f0"))
 		same(t, quiet.Response == nil, kept)
 	}
 }
