@@ -144,7 +144,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Long runs were killed for a flood](long-runs-killed-beside-flood.md) | load | fixed |
 | [A jam with idle workers starved long readers](jam-with-idle-workers.md) | load | open |
 | [A pause killed a holder that could be aborted](pause-kills-abortable-holder.md) | load | fixed |
-| [A run with 110 reads did not reserve](hundred-reads-hold-nothing.md) | load | open |
+| [A run with 110 reads did not reserve](hundred-reads-hold-nothing.md) | load | fixed |
 | [The read quota is counted for each attempt](read-quota-per-attempt.md) | load | fixed |
 | [A zone took the only copy of a detached run's request](second-copy-of-a-request.md) | load | fixed |
 | [A detached run is not restarted after the gateways have been](no-restart-after-gateway-restart.md) | load | fixed |

@@ -7,4 +7,5 @@ then refused the attempt's calls. Its next refresh was an abort, whether or not 
 used to leave held keys out when it asked what had changed, so it now includes them unless it reserves its reads. The worker says so in `Retry.survives_override`,
 since one of release 0.3 would advance past the change.
 
-**Left.** An attempt that holds its reads still leaves them out, or each new read would send all the others. An override ends it as before.
+**Attempts that hold their reads** were fixed later. They still leave held keys out, or each new read would send all the others. But they ask again about all
+before the snapshot advances, which is rare. Without that, `TestAnOverriddenHoldOnAReadPinsTheSnapshot` shows a wrong commit.

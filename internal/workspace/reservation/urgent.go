@@ -24,17 +24,21 @@ type meetings struct {
 	last  time.Duration
 }
 
-// add counts some, and reports whether they were rare until now. No burst counts for much longer than the window.
-func (m *meetings) add(now time.Duration, holders int) (wereRare bool) {
-	before := m.count * math.Exp(-float64(now-m.last)/float64(meetingWindow))
-	m.count, m.last = min(before+float64(holders), math.E*rareMeetings), now
-	return before < rareMeetings
+func (m *meetings) at(now time.Duration) float64 {
+	return m.count * math.Exp(-float64(now-m.last)/float64(meetingWindow))
 }
 
-// isUrgent is asked once for each request, as its wait begins.
-func (t *Table) isUrgent(o *Owner, request Request) bool {
+// add counts some, and returns by how much that raised the count. No burst counts for much longer than the window.
+func (m *meetings) add(now time.Duration, holders int) float64 {
+	before := m.at(now)
+	m.count, m.last = min(before+float64(holders), math.E*rareMeetings), now
+	return m.count - before
+}
+
+// countMeetings is called once for each request, as its wait begins.
+func (t *Table) countMeetings(o *Owner, request Request) {
 	if request.Purpose != Commit || request.Worked >= shortRun {
-		return false
+		return
 	}
 	most := 0
 	for _, key := range request.Exclusive {
@@ -46,12 +50,15 @@ func (t *Table) isUrgent(o *Owner, request Request) bool {
 		}
 		most = max(most, met)
 	}
-	return t.meetings.add(t.now, most)
+	o.wait.short, o.wait.meetings = true, t.meetings.add(t.now, most)
 }
 
 // overrides reports whether a waiter is an urgent commit, and a holder a long run that it need not wait for.
 func (t *Table) overrides(o, holder *Owner) bool {
-	return o.wait.urgent && !holder.token && holder.Aborts > 0 && t.lengthOf(holder) >= longRun
+	if !o.wait.short || holder.token || holder.Aborts == 0 || t.lengthOf(holder) < longRun {
+		return false
+	}
+	return t.meetings.at(t.now)-o.wait.meetings < rareMeetings
 }
 
 // lengthOf returns how long a holder's attempts are known to last.

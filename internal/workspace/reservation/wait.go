@@ -76,7 +76,8 @@ type wait struct {
 	changes   []keys.Key // what it will change, while it waits with a batch
 	goesFirst bool       // it changes what its batch reads
 	passed    map[*Owner]bool
-	urgent    bool // see overrides
+	short     bool    // it is the commit of a short run
+	meetings  float64 // what it added to Table.meetings
 }
 
 type obstacle struct {
@@ -108,7 +109,8 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		t.Leave(o)
 	}
 	if o.wait == nil {
-		o.wait = &wait{purpose: request.Purpose, urgent: t.isUrgent(o, request)}
+		o.wait = &wait{purpose: request.Purpose}
+		t.countMeetings(o, request)
 	}
 	w := o.wait
 	if w.batch != nil {
