@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/codec"
+	"github.com/branchyard/branchyard/internal/cluster/failover"
 )
 
 // Leaving a gateway
@@ -38,6 +39,7 @@ type gateway struct {
 	// Probes have their own, so as not to wait behind large messages.
 	calls, ownRuns, probes service
 
+	health   failover.Peer
 	servedAt atomic.Int64 // when it last answered a probe, in Unix nanoseconds
 	waiting  atomic.Int64
 	answers  atomic.Uint64
@@ -103,6 +105,7 @@ func (g *gateway) begin() {
 func (g *gateway) end(err error) {
 	if g.waiting.Add(-1); err == nil {
 		g.answers.Add(1)
+		g.health.Served()
 	}
 }
 

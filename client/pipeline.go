@@ -38,12 +38,7 @@ type lane struct {
 	pending map[uint64]*pipelined // nil while there is no stream
 	unsent  []*api.RunRequest
 	wake    chan struct{}
-	// Until this Unix time in nanoseconds, the gateway gets runs only if no other takes them.
-	avoidUntil atomic.Int64
 }
-
-// avoidFor is how long a gateway that could not serve a run is avoided.
-const avoidFor = 2 * time.Second
 
 // NewPipeline returns once a gateway answers. The pipeline works until ctx ends or it is closed.
 func (c *Client) NewPipeline(ctx context.Context) (*Pipeline, error) {
@@ -98,9 +93,9 @@ var errNoLane = unsent{&answerError{ErrUnavailable, "no gateway answers"}}
 func (p *Pipeline) dispatch(run *pipelined) {
 	run.request.Resent = run.retrier.uncertain
 	first := run.request.Tag + uint64(run.retrier.failures)
-	count, now := uint64(len(p.lanes)), time.Now().UnixNano()
+	count, now := uint64(len(p.lanes)), time.Now()
 	for i := range 2 * count {
-		if l := p.lanes[(first+i)%count]; (i >= count || l.avoidUntil.Load() < now) && l.add(run) {
+		if l := p.lanes[(first+i)%count]; (i >= count || !l.gateway.health.CoolingDown(now)) && l.add(run) {
 			return
 		}
 	}
@@ -132,7 +127,7 @@ func (p *Pipeline) carry(l *lane) {
 		batch, err = stream.Receive()
 		for _, result := range batch.GetResults() {
 			if connect.Code(result.ErrorCode) == connect.CodeUnavailable {
-				l.avoidUntil.Store(time.Now().Add(avoidFor).UnixNano())
+				l.gateway.health.Failed(time.Now())
 			}
 			if run := l.take(result.Tag); run != nil {
 				err := errorOf(result)

@@ -13,16 +13,21 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/failover"
 )
 
 // A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.
 const servedAfter = 20 * time.Second
+
+// Once every gateway has failed a request, the pause before the next round doubles between these.
+const minPause, maxPause = 20 * time.Millisecond, 200 * time.Millisecond
 
 // A retrier decides whether and when one request is sent again.
 type retrier struct {
 	client       *Client
 	failures     int
 	failingSince time.Time
+	backoff      failover.Backoff
 	// Some try may have taken effect, so no later refusal proves that the request did not.
 	uncertain bool
 	// The gateway executes the request itself, so leaving it on a suspicion would lose the work.
@@ -32,7 +37,7 @@ type retrier struct {
 // next returns how long to wait after a failure, or false to give up.
 func (r *retrier) next(err error) (time.Duration, bool) {
 	if r.failures == 0 {
-		r.failingSince = time.Now()
+		r.failingSince, r.backoff = time.Now(), failover.Backoff{}
 	}
 	r.failures++
 	gateways := len(r.client.gateways)
@@ -51,9 +56,19 @@ func (r *retrier) next(err error) (time.Duration, bool) {
 		if !r.uncertain && !r.client.answered.Load() && r.failures >= gateways {
 			return 0, false // a wrong address, or a cluster that is not up
 		}
-		delay = min(time.Duration(r.failures/gateways)*20*time.Millisecond, 500*time.Millisecond)
+		if r.failures%gateways == 0 { // all have been tried
+			delay = r.backoff.Next(r.budget(err), minPause, maxPause)
+		}
 	}
 	return delay, time.Since(r.failingSince)+delay < r.client.options.Patience
+}
+
+// budget returns the gateway whose retry budget a failure draws on. One that never left this process draws on none.
+func (r *retrier) budget(err error) *failover.Peer {
+	if neverSent(err) {
+		return nil
+	}
+	return &r.client.gateways[r.client.current.Load()].health
 }
 
 // outcome is the error to report for a run that was given up on.
@@ -89,6 +104,7 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 			return ctx.Err()
 		}
 		if errors.Is(err, ErrUnavailable) {
+			c.gateways[current].health.Failed(time.Now())
 			c.current.CompareAndSwap(current, (current+1)%int64(len(c.gateways)))
 		}
 		// A probe that the gateway answered a while into the call shows that it was being served.

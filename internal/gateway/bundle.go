@@ -67,7 +67,7 @@ func (b *bundler) begin(now time.Time) {
 	b.open = nil
 	for try := 0; try < min(bundleTries, len(b.own)) && b.meanGap < busyGap; try++ {
 		b.cursor++
-		if w := b.own[b.cursor%len(b.own)]; w.load.Runs <= idleRuns && !w.load.Behind(now) && w.available(now) {
+		if w := b.own[b.cursor%len(b.own)]; w.load.Runs <= idleRuns && !w.load.Behind(now) && w.client.Available(now) {
 			b.open, b.room, b.closes = w, bundleRuns-w.load.Runs, now.Add(bundleWait)
 			w.client.Gather(b.room, bundleWait)
 			return

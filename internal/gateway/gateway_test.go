@@ -17,6 +17,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/cluster/failover"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
@@ -50,14 +51,14 @@ func TestARunIsOfferedOnceToEachWorkerWhoseDiskIsFull(t *testing.T) {
 	defer peers.Close()
 	config := &pb.Config{}
 	for i := range 250 {
-		config.Nodes = append(config.Nodes, &pb.Node{Name: strconv.Itoa(i), Role: identity.Worker})
+		config.Nodes = append(config.Nodes, &pb.Node{Name: strconv.Itoa(i), Address: strconv.Itoa(i), Role: identity.Worker})
 	}
 	p := newPlacer("gateway", peers)
 	p.update(config)
 
 	var full []string
 	// Each answer is slow enough for the rests of the earlier workers to be over.
-	for now, spare := time.Unix(1000, 0), true; spare; now = now.Add(workerRest) {
+	for now, spare := time.Unix(1000, 0), true; spare; now = now.Add(failover.Cooldown) {
 		w := p.place(now, "tenant", true, full...)
 		if slices.Contains(full, w.name) {
 			t.Fatalf("worker %s was tried again after %d", w.name, len(full))
@@ -76,7 +77,8 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	defer peers.Close()
 	p, now := newPlacer("gateway", peers), time.Unix(1000, 0)
 	p.update(&pb.Config{Nodes: []*pb.Node{
-		{Name: "small", Role: identity.Worker, Cores: 1}, {Name: "large", Role: identity.Worker, Cores: 3},
+		{Name: "small", Address: "small", Role: identity.Worker, Cores: 1},
+		{Name: "large", Address: "large", Role: identity.Worker, Cores: 3},
 		{Name: "lost", Role: identity.Worker, Lost: true}, {Name: "draining", Role: identity.Worker, Draining: true}, {Name: "store", Role: identity.Store},
 	}})
 	place := func(tenant string) map[string]int {
@@ -95,7 +97,7 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	if got := place("fourth"); len(got) != 1 {
 		t.Errorf("with one worker resting, runs went to %v", got)
 	}
-	if now = now.Add(workerRest); len(place("fifth")) != 2 {
+	if now = now.Add(failover.Cooldown); len(place("fifth")) != 2 {
 		t.Error("the worker did not come back")
 	}
 	behind := p.place(now, "sixth", true)

@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// A worker that has been silent this long gets no new runs.
-	workerSilence = 300 * time.Millisecond
-	// Nor does one that has just turned a run away for reasons of its own, such as stopping.
-	// It would otherwise draw all of them, by having none under way.
-	workerRest = 500 * time.Millisecond
 	// Runs wait on every worker all the time, and probing hundreds would be a fifth of a gateway's packets. So each
 	// is trusted for longer the more there are. One that dies unheard still draws fewer runs than one of few.
 	trustPerWorker, longestTrust = 5 * time.Millisecond, time.Second
@@ -36,11 +31,10 @@ type placer struct {
 }
 
 type worker struct {
-	name      string
-	node      *pb.Node
-	client    *rpc.Client
-	load      *admission.Target // guarded by the placer's mutex
-	restUntil time.Time         // likewise
+	name   string
+	node   *pb.Node
+	client *rpc.Client
+	load   *admission.Target // guarded by the placer's mutex
 }
 
 func newPlacer(self string, peers *rpc.Pool) *placer {
@@ -116,7 +110,7 @@ func (p *placer) spread(now time.Time, tenant string, except []string) *worker {
 	}
 	p.cursors[tenant] = cursor + 1
 	i := admission.Spread(now, tenant, cursor, len(p.workers), func(i int) *admission.Target {
-		if w := p.workers[i]; w.available(now) && !slices.Contains(except, w.name) {
+		if w := p.workers[i]; w.client.Available(now) && !slices.Contains(except, w.name) {
 			return w.load
 		}
 		return nil
@@ -133,27 +127,21 @@ func (p *placer) release(now time.Time, w *worker, tenant string, behind bool) {
 	w.load.Release(now, tenant, behind)
 }
 
-func (p *placer) rest(now time.Time, w *worker) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	w.restUntil = now.Add(workerRest)
-}
+// rest is for a worker that has turned a run away for reasons of its own, such as stopping.
+// It would otherwise draw all of them, by having none under way.
+func (p *placer) rest(now time.Time, w *worker) { w.client.Health.Failed(now) }
 
 // restIfSpare rests a worker if one is available that has not been tried, and reports whether it did.
 func (p *placer) restIfSpare(now time.Time, w *worker, tried []string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	spare := slices.ContainsFunc(p.workers, func(other *worker) bool {
-		return other.available(now) && !slices.Contains(tried, other.name)
+		return other.client.Available(now) && !slices.Contains(tried, other.name)
 	})
 	if spare {
-		w.restUntil = now.Add(workerRest)
+		p.rest(now, w)
 	}
 	return spare
-}
-
-func (w *worker) available(now time.Time) bool {
-	return !now.Before(w.restUntil) && w.client.Silence() < workerSilence
 }
 
 // reach returns the client for a worker by name, draining or not, or nil if the node is no worker.

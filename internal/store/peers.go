@@ -19,13 +19,13 @@ import (
 const (
 	// fetchPieces is how many pieces one request names, and fetchWrite about how many bytes share a sync.
 	fetchPieces, fetchWrite = 2048, 4 << 20
-	// peerPatience is how long a peer may be silent before the next is asked, and peerTimeout bounds any call.
-	peerPatience, peerTimeout = 150 * time.Millisecond, 30 * time.Second
+	// peerTimeout bounds any call.
+	peerTimeout = 30 * time.Second
 	// parallelShards is how many shards are copied, or fetched for, at once.
 	parallelShards = 6
 )
 
-// peers returns the other holders of a shard in random order, with the silent ones last.
+// peers returns the other holders of a shard in random order, with those that are silent or have just failed last.
 func (s *server) peers(shard uint32) []*rpc.Client {
 	config := s.config()
 	if int(shard) >= len(config.Shards) {
@@ -35,7 +35,7 @@ func (s *server) peers(shard uint32) []*rpc.Client {
 	var live, silent []*rpc.Client
 	for _, i := range rand.Perm(len(config.Nodes)) {
 		if known := config.Nodes[i]; known.Name != s.node.Name && slices.Contains(holders, known.Name) {
-			if client := s.node.Peers.To(known.Address); client.Silence() < peerPatience {
+			if client := s.node.Peers.To(known.Address); client.Available(time.Now()) {
 				live = append(live, client)
 			} else {
 				silent = append(silent, client)
@@ -51,13 +51,17 @@ func callPeer[Request, Reply any](ctx context.Context, method rpc.Method[Request
 	defer cancel()
 	if !last {
 		go func() {
-			for sleep.For(ctx, peerPatience/3) && peer.Silence() < peerPatience {
+			for sleep.For(ctx, rpc.SilenceLimit/6) && !peer.Silent() {
 				continue
 			}
 			cancel()
 		}()
 	}
-	return method.Call(ctx, peer, request)
+	reply, err := method.Call(ctx, peer, request)
+	if err != nil {
+		peer.Health.Failed(time.Now())
+	}
+	return reply, err
 }
 
 // fetch gets pieces from peers and gives them to keep. It returns those that no peer gave.

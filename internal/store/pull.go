@@ -9,7 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// feedPatience is how long a sequencer may be silent, or leave readers waiting, before the next is asked too.
+// feedPatience is how long a sequencer may leave readers waiting before the next is asked too.
 const feedPatience = 150 * time.Millisecond
 
 var (
@@ -66,7 +66,7 @@ func (f *follower) pull(ctx context.Context, address string, request *pb.FeedReq
 				return a.reply, a.err
 			}
 		case <-tick.C:
-			if f.node.Peers.To(address).Silence() >= feedPatience || f.failures == 0 && f.front && f.starved.Swap(false) {
+			if f.node.Peers.To(address).Silent() || f.failures == 0 && f.front && f.starved.Swap(false) {
 				return nil, errStalled
 			}
 		case <-assigned:

@@ -5,7 +5,7 @@ import "github.com/branchyard/branchyard/internal/cluster/rpc"
 // Gateway returns the node's own gateway, or the next that answers, or nil.
 func (l *Link) Gateway() *rpc.Client {
 	for _, address := range l.gateways() {
-		if client := l.node.Peers.To(address); client.Silence() < patience {
+		if client := l.node.Peers.To(address); !client.Silent() {
 			return client
 		}
 	}

@@ -25,8 +25,6 @@ const (
 	detourAfter = time.Second
 	// retryDelay paces calls while there is no leader.
 	retryDelay = 20 * time.Millisecond
-	// patience is how long a node may be silent before the link looks for another.
-	patience = 300 * time.Millisecond
 	// Up to this many workers call the leader themselves, which saves each call two hops.
 	directWorkers = 16
 )

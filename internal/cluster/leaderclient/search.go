@@ -50,8 +50,9 @@ func (l *Link) replace(failed *route) <-chan struct{} {
 // it never got them. A store or sequencer has other business on that connection, and so waits for silence.
 func (l *Link) abandon(former *rpc.Client) {
 	onlyOurs := l.node.Role == identity.Worker || l.node.Role == identity.Gateway
-	for start := time.Now(); time.Since(start) < 3*patience && l.target.Load().Client != former; time.Sleep(retryDelay) {
-		if onlyOurs || former.Silence() >= patience {
+	deadline := time.Now().Add(3 * rpc.SilenceLimit)
+	for ; time.Now().Before(deadline) && l.target.Load().Client != former; time.Sleep(retryDelay) {
+		if onlyOurs || former.Silent() {
 			former.Reset()
 			return
 		}
@@ -109,16 +110,16 @@ func (l *Link) find() *route {
 // Any other worker asks a gateway too, once it has searched for a while.
 func (l *Link) candidates(searched time.Duration) []string {
 	sequencers := l.node.Sequencers(l.Config())
-	if l.node.Role != identity.Worker || !l.relayed() && searched < patience {
+	if l.node.Role != identity.Worker || !l.relayed() && searched < rpc.SilenceLimit {
 		return sequencers
 	}
-	gateways := slices.DeleteFunc(l.gateways(), func(address string) bool { return l.node.Peers.To(address).Silence() >= patience })
+	gateways := slices.DeleteFunc(l.gateways(), func(address string) bool { return l.node.Peers.To(address).Silent() })
 	switch {
 	case len(gateways) == 0:
 		return sequencers
 	case !l.relayed():
 		return append(sequencers, gateways[rand.IntN(len(gateways))])
-	case searched < patience/3:
+	case searched < rpc.SilenceLimit/3:
 		return gateways[:1]
 	}
 	return []string{gateways[rand.IntN(len(gateways))]}
@@ -159,18 +160,17 @@ func (l *Link) relayed() bool {
 // and for the direct way while it is on a detour. A gateway that is cut off from the leader is not silent,
 // so a relayed worker also looks when none of its calls is answered.
 func (l *Link) watch(ctx context.Context) {
-	for unanswered := time.Duration(0); ; {
-		select {
-		case <-time.After(sleep.ToBeat(patience / 3)):
-			if unanswered += patience / 3; l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() || l.target.Load().Sending() {
-				unanswered = 0
-			}
-			if target := l.target.Load(); target.detour || target.Silence() >= patience || unanswered >= patience {
-				unanswered = 0
-				l.replace(target)
-			}
-		case <-ctx.Done():
-			return
+	const step = rpc.SilenceLimit / 3
+	var unanswered time.Duration
+	for sleep.For(ctx, sleep.ToBeat(step)) {
+		target := l.target.Load()
+		unanswered += step
+		if l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() || target.Sending() {
+			unanswered = 0
+		}
+		if target.detour || target.Silent() || unanswered >= rpc.SilenceLimit {
+			unanswered = 0
+			l.replace(target)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/failover"
 )
 
 const (
@@ -92,6 +93,9 @@ func (p *Pool) Close() {
 
 // Client makes calls to one node. It is safe for concurrent use.
 type Client struct {
+	// Health is shared by all of the process's callers of the node.
+	Health failover.Peer
+
 	pool    *Pool
 	address string
 	trust   atomic.Int32 // ticks after a sign of life in which the node is not probed

@@ -19,18 +19,10 @@ const (
 	// A read of over largeRead bytes goes there only if the first has fallen silent, or after largeHedge.
 	// When many workers want one large file, every replica's link is full.
 	largeRead, largeHedge = 256 << 10, 2 * time.Second
-	// A store that has been silent for this long is asked last.
-	longSilence = 120 * time.Millisecond
 	// Every worker probes a store that keeps it waiting, so the more there are, the longer each trusts it.
 	trustPerWorker, longestTrust = time.Millisecond, time.Second
 	// Reads go first to one replica for a turn, and then to the next, so that they share its writes.
 	turn = 2 * time.Millisecond
-	// A store that failed, or lost to a hedge, is asked last until it proves quick again. It is tried this often.
-	trialInterval = 500 * time.Millisecond
-	// One that stalls and runs by turns passes some trials by luck, so it must pass a few in a row, which come sooner.
-	trialsToPass, retrialInterval = 3, 40 * time.Millisecond
-	// When every replica has failed, the pause before the next round doubles between these.
-	minPause, maxPause = 5 * time.Millisecond, 200 * time.Millisecond
 )
 
 var (
@@ -73,7 +65,7 @@ func (c *Client) order(g *group, version uint64, now time.Duration) (order []*st
 	first := c.phase + int(now/turn)
 	for i := range g.replicas {
 		switch s := g.stores[(first+i)%g.replicas]; {
-		case s.nextTrial.Load() != 0 || s.wire.Silence() > longSilence:
+		case s.wire.Health.Suspected() || s.wire.Silent():
 			order = append(order, s)
 		case version != 0 && s.reached.Load() == version && now-time.Duration(s.reachedAt.Load()) < storeapi.FeedRest:
 			order, sound = slices.Insert(order, 0, s), sound+1
@@ -86,9 +78,8 @@ func (c *Client) order(g *group, version uint64, now time.Duration) (order []*st
 
 // noteAnswer records that a store has answered a read well.
 func (c *Client) noteAnswer(s *store, version uint64, now time.Duration) {
-	if s.nextTrial.Load() != 0 {
-		s.nextTrial.Store(0)
-	}
+	s.wire.Health.Recovered()
+	s.wire.Health.Served()
 	if s.reached.Load() < version {
 		s.reachedAt.Store(int64(now))
 		s.reached.Store(version)
@@ -98,25 +89,6 @@ func (c *Client) noteAnswer(s *store, version uint64, now time.Duration) {
 func (c *Client) noteLatency(took time.Duration) {
 	average := c.latency.Load()
 	c.latency.Store(average + (int64(min(took, maxHedge))-average)/64)
-}
-
-// dueForTrial says yes to one caller for each trial. A trial is a copy of a read that another store is
-// answering, so no caller waits to find out that the store is still slow.
-func (s *store) dueForTrial(now time.Duration) bool {
-	due := s.nextTrial.Load()
-	return due != 0 && due <= int64(now) && s.nextTrial.CompareAndSwap(due, int64(now+trialInterval))
-}
-
-// noteTrial takes the result of a trial that was sent at some time.
-func (s *store) noteTrial(quick bool, sent time.Duration) {
-	switch {
-	case !quick:
-		s.passed.Store(0)
-	case s.passed.Add(1) >= trialsToPass:
-		s.nextTrial.Store(0)
-	case s.nextTrial.Load() != 0:
-		s.nextTrial.Store(int64(sent + retrialInterval))
-	}
 }
 
 // ask gets a reply from any store that holds the shard, in rounds until ctx ends.
@@ -141,21 +113,13 @@ func ask[Request, Reply any](ctx context.Context, c *Client, method rpc.Method[R
 			return err
 		}
 	}
-	for wait := minPause; ; wait = min(2*wait, maxPause) {
-		r := round[Request, Reply]{Client: c, method: method, version: version, large: large, parts: []part{{group: c.currentRoutes().groups[shard]}}, prepare: prepare}
-		if again, err := retry(ctx, wait, r.run(ctx)); !again {
+	var retries retrier
+	defer retries.outage.end()
+	for {
+		parts := []part{{group: c.currentRoutes().groups[shard], shard: shard}}
+		r := round[Request, Reply]{Client: c, method: method, version: version, large: large, parts: parts, prepare: prepare}
+		if again, err := retries.again(ctx, r.run(ctx, &retries.outage)); !again {
 			return good, err
 		}
 	}
-}
-
-// retry reports whether a round that ended with err should be followed by another, and if so pauses first.
-func retry(ctx context.Context, wait time.Duration, err error) (bool, error) {
-	if err == nil {
-		return false, nil
-	} else if final := storeapi.Final(err); final != nil {
-		return false, final
-	}
-	err = pause(ctx, wait, err)
-	return err == nil, err
 }

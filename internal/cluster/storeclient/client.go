@@ -57,9 +57,6 @@ type store struct {
 	name   string
 	number int // from 0, in the order in which the client met them
 	wire   *rpc.Client
-	// nextTrial is a time since the client started. Unless it is zero, the store is asked last.
-	nextTrial atomic.Int64
-	passed    atomic.Int32 // trials in a row
 	// reached is the newest version that it has answered for, and reachedAt is when it first did.
 	reached   atomic.Uint64
 	reachedAt atomic.Int64
@@ -71,6 +68,8 @@ type group struct {
 	stores []*store
 	// The first replicas of them make the quorum for staging. The rest are leaving or joining.
 	replicas, quorum int
+	// working has the replicas that the leader does not call stalled.
+	working []*store
 }
 
 // routes is the shard map of one configuration.
@@ -85,9 +84,9 @@ func (c *Client) currentRoutes() *routes {
 	if known := c.routes.Load(); known != nil && known.config == config {
 		return known
 	}
-	addresses := map[string]string{}
+	addresses, stalled := map[string]string{}, map[string]bool{}
 	for _, node := range config.GetNodes() {
-		addresses[node.Name] = node.Address
+		addresses[node.Name], stalled[node.Name] = node.Address, node.Stall != ""
 	}
 	r, groups := &routes{config: config}, map[string]*group{}
 	for _, shard := range config.GetShards() {
@@ -96,6 +95,7 @@ func (c *Client) currentRoutes() *routes {
 		if groups[key] == nil {
 			g := &group{number: len(groups), stores: c.storesAt(replicas, addresses), quorum: len(replicas)/2 + 1}
 			g.replicas = len(g.stores)
+			g.working = slices.DeleteFunc(slices.Clone(g.stores), func(s *store) bool { return stalled[s.name] })
 			g.stores = append(g.stores, c.storesAt(others, addresses)...)
 			groups[key], r.distinct = g, r.distinct+1
 		}

@@ -23,13 +23,15 @@ type lookup struct {
 
 func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, content bool) ([]*pb.Entry, error) {
 	l := &lookup{s, space, content, make([]*pb.Entry, len(names))}
-	for wait := minPause; ; wait = min(2*wait, maxPause) {
+	var retries retrier
+	defer retries.outage.end()
+	for {
 		routes, err := s.client.placed(ctx)
 		if err != nil {
 			return nil, err
 		}
 		r := round[pb.LookupRequest, pb.LookupReply]{Client: s.client, method: storeapi.Lookup, version: s.Version, parts: l.split(routes, names), prepare: l.prepare}
-		if again, err := retry(ctx, wait, r.run(ctx)); err != nil {
+		if again, err := retries.again(ctx, r.run(ctx, &retries.outage)); err != nil {
 			return nil, err
 		} else if !again {
 			return l.entries, nil
@@ -57,8 +59,8 @@ func (l *lookup) split(routes *routes, names []string) []part {
 		for count < len(all) && all[count].group == all[0].group {
 			count++
 		}
-		g := routes.groups[storeapi.ShardOf(l.space, all[0].name, len(routes.groups))]
-		parts, all = append(parts, part{group: g, names: all[:count:count]}), all[count:]
+		shard := storeapi.ShardOf(l.space, all[0].name, len(routes.groups))
+		parts, all = append(parts, part{group: routes.groups[shard], shard: shard, names: all[:count:count]}), all[count:]
 	}
 	return parts
 }

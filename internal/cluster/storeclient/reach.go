@@ -34,7 +34,7 @@ func (c *Client) WatchReach(ctx context.Context, report func(cutOff bool)) {
 func (r *routes) outOfReach(g *group) bool {
 	answering, up := 0, 0
 	for _, s := range g.stores[:g.replicas] {
-		if s.wire.Silence() <= longSilence {
+		if !s.wire.Silent() {
 			answering++
 		}
 		if slices.ContainsFunc(r.config.Nodes, func(node *pb.Node) bool { return node.Name == s.name && !node.Lost }) {

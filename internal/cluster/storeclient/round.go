@@ -2,7 +2,6 @@ package storeclient
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -42,6 +41,7 @@ func (in *inbox[Answer]) await(answers int) bool {
 // A part is what one group of stores can answer of a read.
 type part struct {
 	group *group
+	shard int      // one of those that it needs
 	names []wanted // of a lookup, those that have no entry yet
 	done  bool
 
@@ -87,7 +87,7 @@ type answer[Reply any] struct {
 	err   error
 }
 
-func (r *round[Request, Reply]) run(ctx context.Context) error {
+func (r *round[Request, Reply]) run(ctx context.Context, outage *outageWatch) error {
 	start, mostCalls := time.Since(r.started), 0
 	now := start
 	delay := min(max(hedgeFactor*time.Duration(r.latency.Load()), minHedge), maxHedge)
@@ -125,6 +125,9 @@ func (r *round[Request, Reply]) run(ctx context.Context) error {
 				return final
 			}
 		}
+		if r.hurried {
+			outage.look(ctx, r.Client, false, r.neededShards()...)
+		}
 		earliest := time.Duration(math.MaxInt64)
 		for i := range r.parts {
 			switch p := &r.parts[i]; {
@@ -146,9 +149,29 @@ func (r *round[Request, Reply]) run(ctx context.Context) error {
 	}
 }
 
-// worthHedging is for a part whose last call is late. It still wants whatever a failure has asked for.
+func (r *round[Request, Reply]) neededShards() (shards []int) {
+	for i := range r.parts {
+		if !r.parts[i].done {
+			shards = append(shards, r.parts[i].shard)
+		}
+	}
+	return shards
+}
+
+// worthHedging is for a part whose last call is late. Leaving a store that has failed is free. Doubling a call that
+// may yet be answered draws on the retry budget, or slow stores would be given up to three times the load.
 func (r *round[Request, Reply]) worthHedging(p *part, waited time.Duration) bool {
-	return p.wantsMoreCalls || !r.large || waited > largeHedge*time.Duration(p.asked) || p.order[p.asked-1].wire.Silence() > longSilence
+	late := p.order[p.asked-1].wire
+	switch {
+	case p.asked == len(p.order):
+		return false
+	case p.wantsMoreCalls || late.Silent():
+		return true
+	case r.large && waited <= largeHedge*time.Duration(p.asked):
+		return false
+	}
+	next := &p.order[p.asked].wire.Health
+	return late.Health.Suspected() && !next.Suspected() || waited > largeHedge || next.TakeRetry()
 }
 
 // cover makes a call for each part that wants one, going first to the store that can take the most.
@@ -195,13 +218,15 @@ func (r *round[Request, Reply]) call(to *store, parts []*part, now time.Duration
 
 // sendTrials gives a copy of some part to each store that is due for one, to answer within a limit.
 func (r *round[Request, Reply]) sendTrials(now, limit time.Duration) {
+	sent := r.started.Add(now)
 	for i := range r.parts {
 		p := &r.parts[i]
 		for _, s := range p.order[p.asked:] {
-			if s.dueForTrial(now) {
+			if health := &s.wire.Health; health.TakeTrial(sent) {
 				request, _ := r.prepare([]*part{p})
-				sent := r.started.Add(now)
-				r.method.Go(s.wire, request, func(_ *Reply, err error) { s.noteTrial(err == nil && time.Since(sent) < limit, now) })
+				r.method.Go(s.wire, request, func(_ *Reply, err error) {
+					health.EndTrial(sent, err == nil && time.Since(sent) < limit)
+				})
 			}
 		}
 	}
@@ -222,7 +247,7 @@ func (r *round[Request, Reply]) take(a answer[Reply], now time.Duration) error {
 	if storeapi.Final(a.err) != nil {
 		return a.err
 	} else if a.err != nil {
-		r.hurried, r.last = true, fmt.Errorf("%s: %w", a.from.name, a.err)
+		r.hurried, r.last = true, storeError{a.from, a.err}
 		for _, p := range open {
 			p.wantsMoreCalls = true
 		}
@@ -230,8 +255,7 @@ func (r *round[Request, Reply]) take(a answer[Reply], now time.Duration) error {
 	}
 	for _, p := range open {
 		for _, loser := range p.order[:slices.Index(p.order, a.from)] {
-			loser.passed.Store(0)
-			loser.nextTrial.Store(int64(now + trialInterval))
+			loser.wire.Health.Failed(r.started.Add(now))
 		}
 	}
 	if r.noteAnswer(a.from, r.version, now); !r.large {

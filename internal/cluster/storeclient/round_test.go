@@ -68,17 +68,3 @@ func TestTheNamesOfAFailingStoreGoToTheirOwnReplicas(t *testing.T) {
 	unserved := func(*rpc.Server) {}
 	lookUpEverywhere(t, hanging, echoing(1, 7, &calls), unserved, echoing(3, 7, &calls), echoing(4, 100, &calls), unserved)
 }
-
-func TestOneLuckyTrialDoesNotRestoreAStore(t *testing.T) {
-	s := &store{}
-	s.nextTrial.Store(1)
-	for i, quick := range []bool{true, true, false, true, true, true} {
-		if s.nextTrial.Load() == 0 {
-			t.Fatalf("it had its turn again after %d trials", i)
-		}
-		s.noteTrial(quick, 0)
-	}
-	if s.nextTrial.Load() != 0 {
-		t.Error("three quick trials did not give it its turn")
-	}
-}

@@ -15,7 +15,9 @@ const scanPatience = time.Second
 // ScanPage reads one page of a scan. That is too much work to ask of two replicas at once, as other reads may,
 // and how long it takes says nothing about those.
 func (c *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply, error) {
-	for wait, patience := minPause, scanPatience; ; wait, patience = min(2*wait, maxPause), patience+scanPatience {
+	var retries retrier
+	defer retries.outage.end()
+	for patience := scanPatience; ; patience += scanPatience {
 		r, err := c.placed(ctx)
 		if err != nil {
 			return nil, err
@@ -30,8 +32,10 @@ func (c *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (*pb.Sca
 			} else if storeapi.Final(err) != nil {
 				break
 			}
+			err = storeError{s, err}
 		}
-		if again, err := retry(ctx, wait, err); !again {
+		retries.outage.look(ctx, c, false, int(request.Shard))
+		if again, err := retries.again(ctx, err); !again {
 			return nil, err
 		}
 	}

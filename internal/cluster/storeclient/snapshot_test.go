@@ -67,7 +67,7 @@ func TestReadsPassAHangingAndAWrongReplica(t *testing.T) {
 	client := clientOf(t, hanging, serving("wrong", &sent), serving("right", &sent))
 	for i := range 30 {
 		for _, s := range client.currentRoutes().groups[0].stores {
-			s.nextTrial.Store(0)
+			s.wire.Health.Recovered()
 		}
 		if entries := must(client.At("", 3).Lookup(t.Context(), []string{fmt.Sprint(i)}, true)); string(entries[0].Content) != "right" {
 			t.Fatalf("the content is %q", entries[0].Content)
@@ -154,7 +154,7 @@ func TestASlowReplicaGetsOnlyCopiesUntilItRecovers(t *testing.T) {
 		_, index, _ = client.Receipt(t.Context(), "", "run", 0)
 		return index
 	}
-	for g.stores[0].nextTrial.Load() == 0 {
+	for !g.stores[0].wire.Health.Suspected() {
 		ask()
 	}
 	for before := copies.Load(); copies.Load() < before+2; ask() {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cluster/failover"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -18,8 +19,8 @@ const (
 	stageWindow, stageBytes = 4, 2 << 20
 	// stageRetry paces the stores that failed, and the look at whether the shards have moved.
 	stageRetry = 50 * time.Millisecond
-	// A store that takes nothing, as when its disk is full, rests for twice as many of those each time, up to longestRest.
-	longestRest = 32
+	// maxStagePause bounds the pause before a store that takes nothing, as when its disk is full, is asked again.
+	maxStagePause = 32 * stageRetry
 )
 
 var errMoved = errors.New("the shards moved")
@@ -90,8 +91,8 @@ type transfer struct {
 	// again has the starts of the parcels that failed. Sending only those lets a crowded store make progress.
 	again     []cursor
 	restarted bool
-	// rest is how long its last rest was, and rested how much of the next has passed. Both count stageRetry.
-	rest, rested int
+	backoff   failover.Backoff
+	retryAt   time.Time // zero until a tick has seen the failure
 }
 
 type stageAnswer struct {
@@ -107,15 +108,20 @@ func (t *transfer) complete() bool {
 
 func (t *transfer) hasMore() bool { return len(t.again) > 0 || t.next.upload < len(t.uploads) }
 
-// tick lets a transfer that failed go on, once it has rested.
-func (t *transfer) tick() {
-	if t.failure == nil || t.inFlight > 0 {
+// tick lets a transfer that failed go on, once its pause is over.
+func (t *transfer) tick(now time.Time) {
+	if t.failure == nil || t.inFlight > 0 || t.store.wire.Silent() {
 		return
 	}
-	if t.rested++; t.restarted {
+	if t.restarted {
 		*t = transfer{store: t.store, uploads: t.uploads}
-	} else if t.rested >= min(2*t.rest, longestRest) {
-		t.failure, t.rest, t.rested = nil, t.rested, 0
+		return
+	}
+	if t.retryAt.IsZero() {
+		t.retryAt = now.Add(t.backoff.Next(&t.store.wire.Health, stageRetry, maxStagePause) - stageRetry)
+	}
+	if !now.Before(t.retryAt) {
+		t.failure, t.retryAt = nil, time.Time{}
 	}
 }
 
@@ -153,6 +159,8 @@ func (s *staging) plan(uploads []Upload) error {
 func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 	tick := time.NewTicker(stageRetry)
 	defer tick.Stop()
+	var outage outageWatch
+	defer outage.end()
 	var last error
 	for {
 		for len(s.inbox.answers) > 0 {
@@ -168,7 +176,8 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 				}
 				t.failure, last = a.err, fmt.Errorf("%s: %w", t.store.name, a.err)
 			} else {
-				t.rest = 0
+				t.backoff = failover.Backoff{}
+				t.store.wire.Health.Served()
 			}
 		}
 		awaited := s.lacking()
@@ -187,13 +196,14 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 		}
 		select {
 		case <-s.inbox.wake:
-		case <-tick.C:
+		case now := <-tick.C:
 			if s.moved() {
 				return nil, errMoved
 			}
 			for i := range s.transfers {
-				s.transfers[i].tick()
+				s.transfers[i].tick(now)
 			}
+			outage.look(ctx, s.client, true, s.shards...)
 		case <-ctx.Done():
 			return nil, gaveUp(ctx, last)
 		}

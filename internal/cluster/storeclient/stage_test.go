@@ -46,15 +46,18 @@ func TestACrowdedStoreIsSentEachPieceUntilItHasItAndNoMore(t *testing.T) {
 }
 
 func TestAStoreThatTakesNothingIsAskedEverLessOften(t *testing.T) {
-	var waiting transfer
+	waiting := transfer{store: &store{wire: &rpc.Client{}}}
 	var asked []int
-	for tick := 1; tick <= 100; tick++ {
+	for tick := 1; tick <= 95; tick++ {
 		waiting.failure = errors.New("the disk is full")
-		if waiting.tick(); waiting.failure == nil {
+		waiting.tick(time.Unix(1000, 0).Add(time.Duration(tick) * stageRetry))
+		if waiting.failure == nil {
 			asked = append(asked, tick)
 		}
 	}
-	if want := []int{1, 3, 7, 15, 31, 63, 95}; !slices.Equal(asked, want) {
-		t.Errorf("it was asked again at ticks %v, want %v", asked, want)
+	// Each pause is shortened by a random quarter at most.
+	inTime := func(tick, latest int) bool { return tick <= latest && 4*tick >= 3*latest }
+	if want := []int{1, 3, 7, 15, 31, 63, 95}; !slices.EqualFunc(asked, want, inTime) {
+		t.Errorf("it was asked again at ticks %v, want about %v", asked, want)
 	}
 }
