@@ -18,24 +18,36 @@ import (
 // One that is down has lost none, nor has one that is far behind and gaining, or that came back and has to copy
 // its shards. But a store that was keeping up copies because it is slow, so that is no excuse.
 //
+// While a replica is down, one slow one is enough. One that is stuck is not: refusing runs would not help it, and
+// would stop those that do not need its shards.
+//
 // The tenant that commits the most for its weight is refused first. Lighter ones follow as more ground is lost, and at twice the amount all.
 
 const (
 	defaultLagBytes = 512 << 20
 	// recordBytes is about what a record takes in the log, apart from bodies and values.
 	recordBytes = 128
+	// A store that has applied nothing for this long is stuck, and not slow.
+	advanceLasts = 3 * time.Second
 )
 
 // lag is what a leader knows of how far behind the stores are.
 type lag struct {
-	logged  uint64   // bytes, in this term
-	offsets []offset // back to where the log can be trimmed
-	closest map[*member]uint64
-	loads   map[*tenant]load
+	logged   uint64   // bytes, in this term
+	offsets  []offset // back to where the log can be trimmed
+	closest  map[*member]uint64
+	advances map[*member]lastAdvance
+	loads    map[*tenant]load
 
 	slow     []string // the replicas of one shard, if they are a majority
 	lost     uint64   // the least ground that a majority of those has lost
 	heaviest float64
+}
+
+// A lastAdvance is the sum of a store's applied indexes, and when that last changed.
+type lastAdvance struct {
+	applied uint64
+	at      time.Duration
 }
 
 // An offset says how many bytes had been logged by an index.
@@ -65,17 +77,50 @@ func (nm *nodeManager) measureLag(elapsed time.Duration) {
 		g.offsets = g.offsets[1:]
 	}
 	lost := nm.groundLost()
+	down, advancing := nm.storeStates()
 	g.slow, g.lost = nil, 0
 	for _, shard := range s.config.Shards {
 		slow := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return lost[name] <= nm.options.LagBytes })
-		if minority := len(shard.Replicas) / 2; len(slow) > minority {
+		spare := len(shard.Replicas) / 2 // how many a majority can do without
+		if len(slow) <= spare {
+			slow = slices.DeleteFunc(slow, func(name string) bool { return !advancing[name] })
+			for _, name := range shard.Replicas {
+				if down[name] {
+					spare--
+				}
+			}
+		}
+		if spare >= 0 && len(slow) > spare {
 			sort.SliceStable(slow, func(i, j int) bool { return lost[slow[i]] > lost[slow[j]] })
-			if least := lost[slow[minority]]; least > g.lost {
+			if least := lost[slow[spare]]; least > g.lost {
 				g.slow, g.lost = slow, least
 			}
 		}
 	}
 	nm.weighLoads(elapsed)
+}
+
+// storeStates returns the stores that are down, and those that have lately applied some of the log.
+func (nm *nodeManager) storeStates() (down, advancing map[string]bool) {
+	down, advancing = map[string]bool{}, map[string]bool{}
+	advances := map[*member]lastAdvance{}
+	for _, node := range nm.state.config.Nodes {
+		if node.Role != roleStore {
+			continue
+		}
+		m := nm.members[node.Name]
+		var applied uint64
+		for _, shard := range m.heartbeat.GetShards() {
+			applied += shard.GetAppliedIndex()
+		}
+		last := nm.lag.advances[m]
+		if applied != last.applied {
+			last = lastAdvance{applied, nm.clock}
+		}
+		advances[m], down[node.Name], advancing[node.Name] = last, node.Lost, nm.clock-last.at < advanceLasts
+	}
+	nm.lag.advances = advances
+	return down, advancing
 }
 
 // groundLost returns how many bytes further behind each store is than it has been.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -115,12 +114,17 @@ func TestTwoReplicasThatAreTooSlowEvenToCopyStopTheLog(t *testing.T) {
 	}
 }
 
-func TestKnownTheLogOutgrowsASlowReplicaWhileAnotherIsDown(t *testing.T) {
+func TestTheLogKeepsToASlowReplicaWhileAnotherIsDown(t *testing.T) {
 	r := newStoreRace(t)
 	r.run(3, 100, 100)
 	r.stop("s3")
 	early, late := r.run(60, 10, 0), r.run(180, 10, 0)
-	known.Issue(t, late < 2*early, "the second replica was", early, "commits behind after one minute, and", late, "after four")
+	if max(early, late) > 160 {
+		t.Errorf("the second replica was %d commits behind in the first minute, and %d in the next three", early, late)
+	}
+	if r.refused["quiet"] > 0 || len(r.commits) < 240*10 {
+		t.Errorf("%d commits landed, and the refusals were %v", len(r.commits), r.refused)
+	}
 }
 
 func TestNothingIsRefusedForAReplicaThatIsAloneDownOrRebuilding(t *testing.T) {
