@@ -582,6 +582,8 @@ type Receipt struct {
 	LevelledUs uint64 `protobuf:"varint,27,opt,name=levelled_us,json=levelledUs,proto3" json:"levelled_us,omitempty"`
 	// Set if the run was started again after this worker was lost. The lost attempt counts among the attempts.
 	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	// How many of the attempts were stopped while they waited for a shard that was out of reach.
+	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
 	// The operator's typed calls, or a restore. Only the operator sees such a run, and no tenant is charged for it.
 	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	// It looked at the history, as git does in a run. Only the files that it named there were validated.
@@ -832,6 +834,13 @@ func (x *Receipt) GetLostWorker() string {
 		return x.LostWorker
 	}
 	return ""
+}
+
+func (x *Receipt) GetInterruptions() uint32 {
+	if x != nil {
+		return x.Interruptions
+	}
+	return 0
 }
 
 func (x *Receipt) GetOperators() bool {
@@ -1246,7 +1255,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xed\a\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x94\b\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1280,7 +1289,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vlevelled_us\x18\x1b \x01(\x04R\n" +
 	"levelledUs\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
-	"lostWorker\x12\x1c\n" +
+	"lostWorker\x12%\n" +
+	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12!\n" +
 	"\fread_history\x18= \x01(\bR\vreadHistory\x12\x16\n" +
 	"\x06author\x18n \x01(\tR\x06author\x12 \n" +

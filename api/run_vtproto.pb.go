@@ -196,6 +196,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.ChangesKept = m.ChangesKept
 	r.LevelledUs = m.LevelledUs
 	r.LostWorker = m.LostWorker
+	r.Interruptions = m.Interruptions
 	r.Operators = m.Operators
 	r.ReadHistory = m.ReadHistory
 	r.Author = m.Author
@@ -679,6 +680,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 		return false
 	}
 	if this.Author != that.Author {
+		return false
+	}
+	if this.Interruptions != that.Interruptions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1289,6 +1293,13 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Interruptions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interruptions))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Author) > 0 {
 		i -= len(m.Author)
@@ -2159,6 +2170,9 @@ func (m *Receipt) SizeVT() (n int) {
 	l = len(m.Author)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Interruptions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Interruptions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4323,6 +4337,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Author = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
+			}
+			m.Interruptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interruptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7307,6 +7340,25 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Author = stringValue
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
+			}
+			m.Interruptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interruptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

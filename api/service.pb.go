@@ -2248,7 +2248,11 @@ type ImportHeader struct {
 	// With only an id and a tenant, and no files: start the run, wait until it holds these, and return a ticket.
 	Reserve *ImportReservation `protobuf:"bytes,30,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	// Alone in the first message: go on with that run, on the same gateway. The next message has the real header.
-	Ticket        uint64 `protobuf:"fixed64,31,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"fixed64,31,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// A random text that all tries of one import share, and the number of this one, from 1. A later try takes the run
+	// over, on any gateway. Without them, the run ends with its stream.
+	ResendKey     string `protobuf:"bytes,160,opt,name=resend_key,json=resendKey,proto3" json:"resend_key,omitempty"`
+	Try           uint32 `protobuf:"varint,161,opt,name=try,proto3" json:"try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2356,6 +2360,20 @@ func (x *ImportHeader) GetReserve() *ImportReservation {
 func (x *ImportHeader) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
+	}
+	return 0
+}
+
+func (x *ImportHeader) GetResendKey() string {
+	if x != nil {
+		return x.ResendKey
+	}
+	return ""
+}
+
+func (x *ImportHeader) GetTry() uint32 {
+	if x != nil {
+		return x.Try
 	}
 	return 0
 }
@@ -5221,7 +5239,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1d\n" +
 	"\n" +
-	"file_reads\x18\x04 \x03(\tR\tfileReads\"\xf9\x02\n" +
+	"file_reads\x18\x04 \x03(\tR\tfileReads\"\xac\x03\n" +
 	"\fImportHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -5234,7 +5252,10 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"file_reads\x18\b \x03(\tR\tfileReads\x12\x18\n" +
 	"\arestore\x18\t \x01(\bR\arestore\x12:\n" +
 	"\areserve\x18\x1e \x01(\v2 .branchyard.v1.ImportReservationR\areserve\x12\x16\n" +
-	"\x06ticket\x18\x1f \x01(\x06R\x06ticketB\a\n" +
+	"\x06ticket\x18\x1f \x01(\x06R\x06ticket\x12\x1e\n" +
+	"\n" +
+	"resend_key\x18\xa0\x01 \x01(\tR\tresendKey\x12\x11\n" +
+	"\x03try\x18\xa1\x01 \x01(\rR\x03tryB\a\n" +
 	"\x05_base\"T\n" +
 	"\x11ImportReservation\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12)\n" +

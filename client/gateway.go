@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,36 +36,56 @@ const (
 // A gateway is one address, and the connections to it.
 type gateway struct {
 	client *Client
-	// Leaving closes the connections of calls. It spares those of ownRuns, whose work would be lost with them.
+	// Leaving closes the connections of calls. Those of ownRuns, whose work would have to be done again, are closed only
+	// once it has not served for a whole probeTimeout.
+	calls, ownRuns *channel
 	// Probes have their own, so as not to wait behind large messages.
-	calls, ownRuns, probes service
+	probes service
 
 	health   failover.Peer
 	servedAt atomic.Int64 // when it last answered a probe, in Unix nanoseconds
 	waiting  atomic.Int64
 	answers  atomic.Uint64
 	watching atomic.Bool
-
-	mutex  sync.Mutex
-	tenure context.Context // ends when the gateway is left
-	leave  context.CancelFunc
 }
 
 func (c *Client) newGateway(address string) *gateway {
-	g, dialer := &gateway{client: c}, &net.Dialer{Timeout: 2 * time.Second}
-	g.tenure, g.leave = context.WithCancel(context.Background())
-	g.ownRuns, g.probes = c.connect(address, dialer.DialContext), c.connect(address, dialer.DialContext)
-	g.calls = c.connect(address, func(_ context.Context, network, address string) (net.Conn, error) {
-		g.mutex.Lock()
-		tenure := g.tenure
-		g.mutex.Unlock()
-		conn, err := dialer.DialContext(tenure, network, address)
+	return &gateway{
+		client: c, calls: c.newChannel(address), ownRuns: c.newChannel(address), probes: c.newChannel(address),
+	}
+}
+
+// A channel is some connections to a gateway, which can be closed together.
+type channel struct {
+	service
+
+	mutex sync.Mutex
+	open  context.Context // the current connections end with it
+	close context.CancelFunc
+}
+
+func (c *Client) newChannel(address string) *channel {
+	ch, dialer := &channel{}, &net.Dialer{Timeout: 2 * time.Second}
+	ch.open, ch.close = context.WithCancel(context.Background())
+	ch.service = c.connect(address, func(_ context.Context, network, address string) (net.Conn, error) {
+		ch.mutex.Lock()
+		open := ch.open
+		ch.mutex.Unlock()
+		conn, err := dialer.DialContext(open, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return boundConn{conn, context.AfterFunc(tenure, func() { conn.Close() })}, nil
+		return boundConn{conn, context.AfterFunc(open, func() { conn.Close() })}, nil
 	})
-	return g
+	return ch
+}
+
+// reset fails the calls that are under way.
+func (ch *channel) reset() {
+	ch.mutex.Lock()
+	defer ch.mutex.Unlock()
+	ch.close()
+	ch.open, ch.close = context.WithCancel(context.Background())
 }
 
 // A boundConn is closed when a context ends.
@@ -187,8 +208,26 @@ func (g *gateway) leaveFor(rival int) {
 	if current := c.current.Load(); c.gateways[current] == g {
 		c.current.CompareAndSwap(current, int64(rival))
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.leave()
-	g.tenure, g.leave = context.WithCancel(context.Background())
+	g.calls.reset()
+}
+
+// watchOwnRun runs until ctx ends. It fails the gateway's own runs if another serves both before and after a whole
+// probeTimeout in which this one does not, as when it is cut off from the leader.
+func (g *gateway) watchOwnRun(ctx context.Context) {
+	servesWithin := func(candidate *gateway, limit time.Duration) bool {
+		soon, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		return candidate.awaitService(soon)
+	}
+	isRival := func(other *gateway) bool { return other != g && servesWithin(other, time.Second) }
+	for len(g.client.gateways) > 1 && sleep.For(ctx, time.Second) {
+		if servesWithin(g, time.Second) {
+			continue
+		}
+		rival := slices.IndexFunc(g.client.gateways, isRival)
+		if rival >= 0 && !servesWithin(g, probeTimeout) && isRival(g.client.gateways[rival]) {
+			g.leaveFor(rival)
+			g.ownRuns.reset()
+		}
+	}
 }

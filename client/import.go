@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,10 @@ type File struct {
 // the files that take their place. If a gateway fails, files is iterated again from the start.
 // The result's receipt says whether the import committed.
 func (c *Client) Import(ctx context.Context, header *api.ImportHeader, files iter.Seq2[File, error]) (result *api.ImportResult, err error) {
-	err = c.untilNotLost(ctx, header.GetId(), func(s service, id string) (*api.Receipt, error) {
+	header = cmp.Or(header, &api.ImportHeader{}).CloneVT()
+	header.ResendKey, header.Try = NewID(), 0
+	err = c.untilNotLost(ctx, header.Id, func(s service, id string) (*api.Receipt, error) {
+		header.Try++
 		result, err = streamImport(ctx, s, func(send func(*api.ImportRequest) error) error {
 			return sendImport(send, header, id, files)
 		})

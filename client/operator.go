@@ -33,7 +33,7 @@ func (c *Client) SetPolicy(ctx context.Context, text string) (receipt *api.Recei
 	return receipt, err
 }
 
-// untilNotLost makes a run that a gateway executes itself, and which therefore ends with that gateway.
+// untilNotLost makes a run that a gateway executes itself.
 // Unless the caller chose the id, a run that is known to have been lost is made again under a new one.
 func (c *Client) untilNotLost(ctx context.Context, chosenID string, try func(s service, id string) (*api.Receipt, error)) error {
 	for tries := 1; ; tries++ {

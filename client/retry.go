@@ -130,6 +130,9 @@ func (r *retrier) tryAt(ctx context.Context, g *gateway, try func(service) error
 		}); errors.Is(err, ErrUnavailable) {
 			return unsent{err}
 		}
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go g.watchOwnRun(watching)
 		return translate(try(g.ownRuns))
 	}
 	g.begin()

@@ -99,6 +99,7 @@ func complete(record *checker.Record, result *api.RunResult) {
 	if receipt.LostWorker != "" {
 		record.LostWorker = shared(receipt.LostWorker)
 	}
+	record.Interruptions = receipt.Interruptions
 	record.Attempts, record.ConflictAborts, record.Cost = receipt.Attempts, receipt.ConflictAborts, receipt.Cost
 	record.Fork, record.Version, record.ReceiptHash = receipt.Fork, receipt.Version, receiptHash(receipt)
 	record.CommitUs, record.ParkedUs, record.LevelledUs = int64(result.CommitUs), int64(receipt.ParkedUs), int64(receipt.LevelledUs)

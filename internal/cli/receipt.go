@@ -73,6 +73,9 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 	if receipt.LostWorker != "" {
 		fmt.Fprintf(out, "  started again after %s was lost\n", Inert(receipt.LostWorker))
 	}
+	if receipt.Interruptions > 0 {
+		fmt.Fprintf(out, "  %s stopped while a shard was out of reach\n", Count(receipt.Interruptions, "attempt"))
+	}
 	for _, conflict := range receipt.Conflicts {
 		fmt.Fprintf(out, "  attempt %d lost %s to run %s", conflict.Attempt, Inert(conflict.Path), Inert(conflict.Run))
 		if conflict.Version > 0 {

@@ -156,7 +156,8 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		return i.run(ctx, source)
 	}
 	if reserved == nil {
-		result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, header.Restore, work)
+		request := ownRequest{tenant.Name, id, "import", header.Message, header.Restore, resendOf(header, rules)}
+		result.Receipt, err = g.execute(ctx, who, request, work)
 	} else {
 		reserved.message = header.Message
 		result.Receipt, err = reserved.finish(work(reserved))

@@ -27,7 +27,8 @@ func (g *gateway) SetPolicy(ctx context.Context, request *api.SetPolicyRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return g.execute(ctx, who, who.tenant, id, "policy set", "Set the merge policy", false, func(run *ownRun) error {
+	own := ownRequest{tenant: who.tenant, id: id, summary: "policy set", message: "Set the merge policy"}
+	return g.execute(ctx, who, own, func(run *ownRun) error {
 		response, err := run.submit(&pb.Commit{Policy: &request.Text}, nil)
 		if err != nil {
 			return err

@@ -34,6 +34,15 @@ type ownRun struct {
 	// lease ends when the gateway stops or is given up for lost, and the run with it.
 	lease context.Context
 	over  bool
+	// takenOver says that an earlier try had the run.
+	takenOver bool
+}
+
+// An ownRequest asks for an ownRun.
+type ownRequest struct {
+	tenant, id, summary, message string
+	restore                      bool
+	resend
 }
 
 // ended is the error of a call that found its run over.
@@ -48,17 +57,27 @@ func (conflicted) Error() string { return "the run lost to another commit" }
 
 // execute has a run accepted, and calls work, which returns the error of ownRun.submit or any other.
 // Whatever happens, the run gets a receipt. If its id has been used, that run's receipt is returned instead.
-func (g *gateway) execute(ctx context.Context, who *caller, tenant, id, summary, message string, restore bool, work func(*ownRun) error) (*api.Receipt, error) {
-	run, receipt, err := g.begin(ctx, who, tenant, id, summary, restore)
+func (g *gateway) execute(
+	ctx context.Context, who *caller, request ownRequest, work func(*ownRun) error,
+) (*api.Receipt, error) {
+	run, receipt, err := g.begin(ctx, who, request)
 	if run == nil {
 		return receipt, err
 	}
-	run.message = message
-	return run.finish(work(run))
+	if run.takenOver {
+		err = run.beginAgain()
+	}
+	if err == nil {
+		err = work(run)
+	}
+	if request.try > 0 && abandonedBy(ctx, err) {
+		return nil, run.awaitResend(err)
+	}
+	return run.finish(err)
 }
 
 // begin returns a new run, which the caller must finish, or else the receipt of an earlier run with the id.
-func (g *gateway) begin(ctx context.Context, who *caller, tenant, id, summary string, restore bool) (run *ownRun, _ *api.Receipt, _ error) {
+func (g *gateway) begin(ctx context.Context, who *caller, request ownRequest) (run *ownRun, _ *api.Receipt, _ error) {
 	if !g.ownRuns.TryRLock() {
 		return nil, nil, unavailable("%s is stopping", g.node.Name)
 	}
@@ -67,12 +86,12 @@ func (g *gateway) begin(ctx context.Context, who *caller, tenant, id, summary st
 			g.ownRuns.RUnlock()
 		}
 	}()
-	if err := g.checkNotQueued(ctx, id); err != nil {
+	if err := g.checkNotQueued(ctx, request.id); err != nil {
 		return nil, nil, err
 	}
-	run, receipt, err := g.accept(who, tenant, id, summary, restore)
+	run, receipt, err := g.accept(who, request)
 	if _, isRefusal := errors.AsType[refused](err); isRefusal {
-		receipt, err = g.receiptDespite(ctx, err, who, tenant, id)
+		receipt, err = g.receiptDespite(ctx, err, who, request.tenant, request.id)
 	}
 	return run, receipt, err
 }
@@ -123,7 +142,8 @@ func explain(verdict *api.Receipt, err error) {
 }
 
 // accept returns a new run, or the receipt of an earlier one. It outlasts its client, so that no accepted run is left unattended.
-func (g *gateway) accept(who *caller, tenant, id, summary string, restore bool) (*ownRun, *api.Receipt, error) {
+func (g *gateway) accept(who *caller, request ownRequest) (*ownRun, *api.Receipt, error) {
+	tenant, id := request.tenant, request.id
 	if who.refusal != nil {
 		return nil, nil, who.refusal
 	}
@@ -135,7 +155,8 @@ func (g *gateway) accept(who *caller, tenant, id, summary string, restore bool) 
 		return g.StoredEnd(tenant, id, index)
 	}
 	verdict, err := accept.Run(lease, g.link, receipts, tenant, 0, &pb.Accept{
-		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: summary, Operators: restore,
+		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: request.summary, Operators: request.restore,
+		Digest: request.digest, Try: request.try,
 		TimeoutMs: uint32(ownRunLimit / time.Millisecond), Nonce: node.NewIncarnation(),
 	})
 	if err != nil {
@@ -144,7 +165,10 @@ func (g *gateway) accept(who *caller, tenant, id, summary string, restore bool) 
 	switch verdict.Status {
 	case pb.Response_OK:
 		attempt := &pb.Attempt{Run: id, Serial: verdict.Start.Serial, Number: verdict.Start.Attempt, Incarnation: incarnation}
-		return &ownRun{gateway: g, tenant: tenant, attempt: attempt, fork: verdict.Head, configEpoch: verdict.ConfigEpoch, lease: lease}, nil, nil
+		return &ownRun{
+			gateway: g, tenant: tenant, attempt: attempt, fork: verdict.Head, configEpoch: verdict.ConfigEpoch, lease: lease,
+			message: request.message, takenOver: verdict.Start.LostWorker != "",
+		}, nil, nil
 	case pb.Response_REFUSED:
 		return nil, nil, refusalOf(verdict.Refusal)
 	case pb.Response_INVALID:

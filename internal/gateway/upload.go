@@ -89,7 +89,7 @@ func (u *upload) piece() (*api.ImportFile, error) {
 		}
 		next, err := u.receive()
 		if err != nil {
-			return nil, unavailable("the import's stream ended before its last message: %v", err)
+			return nil, brokenStream{unavailable("the import's stream ended before its last message: %v", err)}
 		}
 		u.message = next
 	}

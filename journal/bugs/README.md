@@ -132,7 +132,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A refused run could be accepted later](late-copy-after-forgotten-refusal.md) | ledger | fixed |
 | [A store that was down counted as having room](dead-store-counts-as-room.md) | ledger | fixed |
 | [Sequencers stalled with a majority up, since a restarted one ignored a candidate](rejoined-voter-drops-pre-votes.md) | ledger | fixed |
-| [The log outgrows a slow replica while another is down](log-outgrows-a-slow-replica.md) | ledger | open |
+| [The log outgrows a slow replica while another is down](log-outgrows-a-slow-replica.md) | ledger | fixed |
 | [An import is published in one step](import-published-in-one-step.md) | ledger | open |
 | [Passing a flood's line filled the leader's thread](passing-a-line-fills-the-thread.md) | ledger | fixed |
 | [A check hid excused reads](check-hides-excused-read.md) | load | fixed |
@@ -148,7 +148,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [The read quota is counted for each attempt](read-quota-per-attempt.md) | load | fixed |
 | [A zone took the only copy of a detached run's request](second-copy-of-a-request.md) | load | fixed |
 | [A detached run is not restarted after the gateways have been](no-restart-after-gateway-restart.md) | load | fixed |
-| [An import dies with its gateway](import-dies-with-gateway.md) | load | open |
+| [An import dies with its gateway](import-dies-with-gateway.md) | load | fixed |
 | [Throughput collapses with slow stores](slow-stores-collapse.md) | load | open |
 | [Small runs wait behind their tenant's large ones](small-runs-wait-behind-large.md) | workers | open |
 | [An import starves](import-starves.md) | load | fixed |

@@ -65,6 +65,7 @@ type Record struct {
 	RetryAfterUs   int64  `json:"retry_after_us,omitempty"`
 	ExitCode       int32  `json:"exit_code,omitempty"`
 	Attempts       uint32 `json:"attempts,omitempty"`
+	Interruptions  uint32 `json:"interruptions,omitempty"`
 	ConflictAborts uint32 `json:"conflict_aborts,omitempty"`
 	Cost           uint32 `json:"cost,omitempty"`
 	Fork           uint64 `json:"fork,omitempty"`
@@ -102,4 +103,6 @@ type Sample struct {
 }
 
 // Restarts counts the attempts that neither lost to a conflict nor were the run's last. Only a lost worker explains one.
-func (r *Record) Restarts() int { return max(int(r.Attempts)-int(r.ConflictAborts)-1, 0) }
+func (r *Record) Restarts() int {
+	return max(int(r.Attempts)-int(r.ConflictAborts+r.Interruptions)-1, 0)
+}

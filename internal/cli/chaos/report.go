@@ -84,6 +84,9 @@ func (f *Fault) measure(records []*checker.Record) {
 // run holds a reservation, fair shares may need it killed before its worker's lease ends.
 func (r *Report) judge(records []*checker.Record) {
 	for _, record := range records {
+		if record.Interruptions > 0 {
+			r.Add(kindLostRun, record.ID, "it was interrupted, though no fault takes every replica of only some shards")
+		}
 		lost := record.Reason == api.ReasonWorkerLost
 		// Attempts alone miss a restart if the run's last attempt lost a conflict too.
 		restarted := record.Restarts() > 0 || record.LostWorker != ""

@@ -34,7 +34,8 @@ func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
 		switch {
 		case r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation && !r.orphaned:
 			return rm.scheduler.started(r)
-		case r.orphaned && accept.Restart && accept.Digest == r.Digest:
+		case r.orphaned && accept.Restart && accept.Digest == r.Digest,
+			r.Try > 0 && accept.Try > r.Try && accept.Digest == r.Digest:
 			return rm.restart(r, c)
 		}
 		return &pb.Response{Status: pb.Response_DUPLICATE, Runs: []*api.LiveRun{describe(r)}}
@@ -91,7 +92,7 @@ func acceptedOf(accept *pb.Accept) *pb.Accepted {
 	return &pb.Accepted{
 		Run: accept.Run, Node: accept.Node, Incarnation: accept.Incarnation, Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
 		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, Digest: accept.Digest, MaxAttempts: accept.MaxAttempts, Operators: accept.Operators,
-		Bookkeeping: accept.Bookkeeping,
+		Bookkeeping: accept.Bookkeeping, Try: accept.Try,
 	}
 }
 
@@ -148,6 +149,7 @@ func (sc *scheduler) started(r *run) *pb.Response {
 	response, start := sc.draft.slabs.responses.next(), sc.draft.slabs.starts.next()
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
+	start.Interruptions = r.began.GetInterruptions()
 	start.ByAge, response.Start = r.began.GetByAge(), start
 	sc.advise(start)
 	return response

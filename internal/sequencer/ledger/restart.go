@@ -17,15 +17,18 @@ import (
 
 // mayRestart reports whether the loss of its worker would leave the run another attempt.
 func (r *run) mayRestart() bool {
+	if r.Try > 0 {
+		return true
+	}
 	return r.Digest != 0 && r.LostAttempt == 0 && (r.MaxAttempts == 0 || r.aborts+2 <= r.MaxAttempts)
 }
 
-// lostAttempts counts those that ended with their worker.
+// lostAttempts counts those that ended with their worker, or were interrupted.
 func (r *run) lostAttempts() uint32 {
 	if r.orphaned || r.LostAttempt > 0 {
-		return 1
+		return r.began.GetInterruptions() + 1
 	}
-	return 0
+	return r.began.GetInterruptions()
 }
 
 // loseWorker ends a run's attempt, and the run too if it may not start again.
@@ -62,13 +65,18 @@ func (rm *runManager) awaitLoss(c *call, await *pb.AwaitLoss) {
 	}
 }
 
-// restart gives an orphan to another worker. It was admitted once, so no quota stands in its way.
+// restart gives an orphan to another worker, or an import to its client's next try.
+// It was admitted once, so no quota stands in its way.
 func (rm *runManager) restart(r *run, c *call) *pb.Response {
 	accept := c.request.GetAccept()
 	if denial := cmp.Or(rm.checkLease(c), rm.refusals.doubt(accept)); denial != nil {
 		return denial
 	}
+	if !r.orphaned {
+		rm.loseWorker(r, "was left by the client")
+	}
 	accepted := r.CloneVT()
+	accepted.Try = accept.Try
 	accepted.Serial, accepted.Node, accepted.Incarnation, accepted.Nonce = rm.state.runs.nextSerial, accept.Node, accept.Incarnation, accept.Nonce
 	accepted.LostAttempt, accepted.LostWorker = r.attempt(), r.Node
 	rm.log(&pb.Record{Kind: &pb.Record_Restarted{Restarted: &pb.Restarted{Serial: r.Serial, Accepted: accepted}}})
@@ -78,7 +86,8 @@ func (rm *runManager) restart(r *run, c *call) *pb.Response {
 // applyOrphaned loses the attempt under way, or else the one that the run was waiting to begin.
 func (s *State) applyOrphaned(orphaned *pb.Orphaned) {
 	r := s.runs.logged(orphaned.Serial)
-	r.began = &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Reserving: r.began.GetReserving()}
+	r.began = &pb.Began{Serial: r.Serial, Reserving: r.began.GetReserving(), Interruptions: r.began.GetInterruptions()}
+	r.began.Attempt = r.aborts + r.began.Interruptions + 1
 	r.orphaned, r.state, r.since, r.breached = true, aborted, s.swept, nil
 	s.dropChunks(r)
 	s.feed.add(keys.Run(r.Serial))

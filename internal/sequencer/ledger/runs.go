@@ -123,6 +123,9 @@ func (s *State) applyAborted(abort *pb.Aborted) {
 
 func (s *State) applyBegan(began *pb.Began) {
 	r := s.runs.logged(began.Serial)
+	if began.Interruptions > r.began.GetInterruptions() {
+		s.endInterrupted(r)
+	}
 	r.state, r.began, r.since = running, began, s.swept
 	if !began.Repair {
 		r.fork = s.head

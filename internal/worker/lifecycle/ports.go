@@ -49,6 +49,15 @@ type Host struct {
 	Searches Searches
 	// Without Lengths, no acceptance is deferred.
 	Lengths *AttemptLengths
+	// Without Admission, no attempt is interrupted.
+	Admission Admission
+}
+
+// Admission is the run's standing among the worker's others. See admission.Ticket.
+type Admission interface {
+	Blocked()
+	Unblocked()
+	PlaceWanted() bool
 }
 
 // Sequencer reaches the leader.

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path"
 	"slices"
@@ -139,11 +140,14 @@ func (s *session) nameConflicts(stale []*pb.Stale, names map[keys.Key]string) (c
 	return conflicts, nil
 }
 
-// winnerOf returns the run that made a version, or "" if the history no longer says. It fails only if the run must stop.
+// winnerOf returns the run that made a version, or "" if the history is gone or out of reach.
+// It fails only if the run must stop.
 func (r *Run) winnerOf(version uint64, known map[uint64]string) (string, error) {
 	if _, found := known[version]; !found {
 		known[version] = ""
-		for end, err := range r.host.Stores.Commits(r.ctx, r.spec.Tenant, version, version) {
+		ctx, giveUp := context.WithCancel(r.ctx)
+		defer giveUp()
+		for end, err := range r.host.Stores.Commits(r.onOutage(ctx, giveUp), r.spec.Tenant, version, version) {
 			if err == nil {
 				known[version] = end.Receipt.GetId()
 			}

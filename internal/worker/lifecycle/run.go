@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -61,6 +62,8 @@ type Run struct {
 	ordinal   uint32 // of the last body staged
 	staged    staging
 	fork      uint64 // what the last attempt saw
+	// interruption is what the next attempt must wait out.
+	interruption *interruption
 	// What a built-in agent printed, such as a received message. It is output only if that attempt commits.
 	result   bytes.Buffer
 	end      *over // set once the run has its receipt
@@ -102,7 +105,8 @@ func New(lease context.Context, incarnation uint64, host *Host, machine Machine,
 			return nil, err
 		}
 	}
-	r.ctx, r.kill = context.WithCancelCause(lease)
+	r.lease = storeclient.WithOutageObserver(lease, r.blocked)
+	r.ctx, r.kill = context.WithCancelCause(r.lease)
 	return r, nil
 }
 
@@ -124,10 +128,10 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 
 	err := r.prepare()
 	if err == nil {
-		err = r.play()
+		err = r.afterInterruption(r.play())
 	}
 	for errors.Is(err, errAgain) {
-		err = r.play()
+		err = r.afterInterruption(r.play())
 	}
 	if err != nil {
 		err = r.finish(err)
@@ -208,7 +212,7 @@ func (r *Run) fewerAttempts() uint32 {
 
 // lastAttempt reports whether a conflict would end the run.
 func (r *Run) lastAttempt() bool {
-	usual := uint32(limits.Attempts)
+	usual := limits.Attempts + r.attempt.Load().Interruptions
 	if r.request.Restart {
 		usual++
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/access"
@@ -33,6 +34,8 @@ type session struct {
 	checked *branch.Branch
 	watch   watch
 	leave   func() // gives the slot back
+	// entered is when it first had one.
+	entered time.Time
 	// cache is set if the session runs a check.
 	cache CheckCache
 	// unanswered is the first command that could not tell the check what it would in a clone.
@@ -71,7 +74,7 @@ func (r *Run) play() error {
 		r.readHistory.Store(false)
 		r.refreshed = 0
 	}
-	s.ctx, s.stop = context.WithCancelCause(r.ctx)
+	s.ctx, s.stop = context.WithCancelCause(storeclient.WithOutageObserver(r.ctx, s.blocked))
 	defer s.stop(nil)
 	defer s.leaveSlot()
 
@@ -79,6 +82,7 @@ func (r *Run) play() error {
 	if err != nil {
 		return s.because(err)
 	}
+	s.entered = r.host.Clock.Now()
 	options := r.branchOptions(version)
 	if r.counted == nil {
 		r.counted = map[keys.Key]struct{}{}
@@ -134,7 +138,9 @@ func (s *session) noteFork(err error) error {
 func (s *session) enterSlot() (version uint64, err error) {
 	attempt, start := s.attempt.Load(), s.host.Clock.Now()
 	entered := s.reportWait()
-	s.leave, err = s.machine.Enter(s.ctx, attempt.holds())
+	if err = s.awaitShard(); err == nil {
+		s.leave, err = s.machine.Enter(s.ctx, attempt.holds())
+	}
 	if entered(); err != nil {
 		return 0, err
 	}

@@ -75,7 +75,8 @@ func (s *session) submit(staged func()) error {
 
 	sent := s.host.Clock.Now()
 	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
-		return s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+		ctx := s.onOutage(s.ctx, staged)
+		return s.stageAndCall(ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	})
 	if barred, ok := errors.AsType[*ending](err); ok && barred.reason == api.ReasonForbidden {
 		barred.detail = s.Output.secrets.Mask(barred.detail)

@@ -34,6 +34,7 @@ func Host(host lifecycle.Host, admission *admission.Ticket, await Await) *lifecy
 	host.Sequencer = meteredSequencer{host.Sequencer, admission, host.Clock, await}
 	host.Stores = meteredStores{host.Stores, admission, host.Clock}
 	host.Charge = admission.Charge
+	host.Admission = admission
 	return &host
 }
 

@@ -361,7 +361,9 @@ type Accepted struct {
 	LostWorker  string `protobuf:"bytes,53,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	Operators   bool   `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	// See Accept. It does not count toward the quota of live runs.
-	Bookkeeping   bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
+	Bookkeeping bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
+	// See Accept.
+	Try           uint32 `protobuf:"varint,160,opt,name=try,proto3" json:"try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *Accepted) GetBookkeeping() bool {
 		return x.Bookkeeping
 	}
 	return false
+}
+
+func (x *Accepted) GetTry() uint32 {
+	if x != nil {
+		return x.Try
+	}
+	return 0
 }
 
 // Orphaned says that a run's worker is lost. Its attempt is over and holds nothing, and it waits for another worker.
@@ -682,8 +691,10 @@ type Began struct {
 	ByAge       bool `protobuf:"varint,30,opt,name=by_age,json=byAge,proto3" json:"by_age,omitempty"`
 	// The attempt goes on when a commit overrides what it holds. See Retry.
 	SurvivesOverride bool `protobuf:"varint,31,opt,name=survives_override,json=survivesOverride,proto3" json:"survives_override,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How many of the run's earlier attempts were interrupted.
+	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Began) Reset() {
@@ -777,6 +788,13 @@ func (x *Began) GetSurvivesOverride() bool {
 		return x.SurvivesOverride
 	}
 	return false
+}
+
+func (x *Began) GetInterruptions() uint32 {
+	if x != nil {
+		return x.Interruptions
+	}
+	return 0
 }
 
 // Held adds keys to what a run's attempt holds.
@@ -1718,7 +1736,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xe3\x03\n" +
+	"\x04kind\"\xf6\x03\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1740,7 +1758,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\vlost_worker\x185 \x01(\tR\n" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12 \n" +
-	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\"\"\n" +
+	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12\x11\n" +
+	"\x03try\x18\xa0\x01 \x01(\rR\x03try\"\"\n" +
 	"\bOrphaned\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\"]\n" +
 	"\tRestarted\x12\x16\n" +
@@ -1748,7 +1767,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\baccepted\x18\x02 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\"X\n" +
 	"\aAborted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\x84\x02\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\xab\x02\n" +
 	"\x05Began\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -1758,7 +1777,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06defers\x18\x06 \x01(\bR\x06defers\x12!\n" +
 	"\fholds_writes\x18\a \x01(\bR\vholdsWrites\x12\x15\n" +
 	"\x06by_age\x18\x1e \x01(\bR\x05byAge\x12+\n" +
-	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\"j\n" +
+	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\x12%\n" +
+	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\"j\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +

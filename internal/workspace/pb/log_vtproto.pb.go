@@ -197,6 +197,7 @@ func (m *Accepted) CloneVT() *Accepted {
 	r.LostWorker = m.LostWorker
 	r.Operators = m.Operators
 	r.Bookkeeping = m.Bookkeeping
+	r.Try = m.Try
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -285,6 +286,7 @@ func (m *Began) CloneVT() *Began {
 	r.HoldsWrites = m.HoldsWrites
 	r.ByAge = m.ByAge
 	r.SurvivesOverride = m.SurvivesOverride
+	r.Interruptions = m.Interruptions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1068,6 +1070,9 @@ func (this *Accepted) EqualVT(that *Accepted) bool {
 	if this.Bookkeeping != that.Bookkeeping {
 		return false
 	}
+	if this.Try != that.Try {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1190,6 +1195,9 @@ func (this *Began) EqualVT(that *Began) bool {
 		return false
 	}
 	if this.SurvivesOverride != that.SurvivesOverride {
+		return false
+	}
+	if this.Interruptions != that.Interruptions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2154,6 +2162,13 @@ func (m *Accepted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Try != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Try))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Bookkeeping {
 		i--
 		if m.Bookkeeping {
@@ -2464,6 +2479,13 @@ func (m *Began) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Interruptions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interruptions))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SurvivesOverride {
 		i--
@@ -3705,6 +3727,9 @@ func (m *Accepted) SizeVT() (n int) {
 	if m.Bookkeeping {
 		n += 3
 	}
+	if m.Try != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Try))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3796,6 +3821,9 @@ func (m *Began) SizeVT() (n int) {
 	}
 	if m.SurvivesOverride {
 		n += 3
+	}
+	if m.Interruptions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Interruptions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5243,6 +5271,25 @@ func (m *Accepted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Bookkeeping = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)
+			}
+			m.Try = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Try |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5760,6 +5807,25 @@ func (m *Began) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SurvivesOverride = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
+			}
+			m.Interruptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interruptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9255,6 +9321,25 @@ func (m *Accepted) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Bookkeeping = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)
+			}
+			m.Try = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Try |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9772,6 +9857,25 @@ func (m *Began) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SurvivesOverride = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
+			}
+			m.Interruptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interruptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -883,7 +883,9 @@ type Start struct {
 	// The last attempt lost to another tenant's commit.
 	LostToOthers bool `protobuf:"varint,15,opt,name=lost_to_others,json=lostToOthers,proto3" json:"lost_to_others,omitempty"`
 	// Set if the run has been restarted.
-	LostWorker    string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	// See Began.
+	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1002,13 @@ func (x *Start) GetLostWorker() string {
 		return x.LostWorker
 	}
 	return ""
+}
+
+func (x *Start) GetInterruptions() uint32 {
+	if x != nil {
+		return x.Interruptions
+	}
+	return 0
 }
 
 // Stale is a key that changed. Version is zero when the fork is too old for the sequencer to tell.
@@ -1164,7 +1173,9 @@ type Accept struct {
 	// Only a full disk refuses it.
 	Bookkeeping bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
 	// With killed: the outcome, reason and detail to end with instead.
-	Ending        *api.Receipt `protobuf:"bytes,81,opt,name=ending,proto3" json:"ending,omitempty"`
+	Ending *api.Receipt `protobuf:"bytes,81,opt,name=ending,proto3" json:"ending,omitempty"`
+	// Counts from 1 how often a client has sent an import. A later try with the same digest takes the run over.
+	Try           uint32 `protobuf:"varint,160,opt,name=try,proto3" json:"try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1327,13 @@ func (x *Accept) GetEnding() *api.Receipt {
 		return x.Ending
 	}
 	return nil
+}
+
+func (x *Accept) GetTry() uint32 {
+	if x != nil {
+		return x.Try
+	}
+	return 0
 }
 
 // Footprint is a set of keys. Reads are held shared and writes exclusively. A blind write (a new name in a
@@ -1771,8 +1789,10 @@ type Retry struct {
 	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Unless the next attempt has the token, it takes no held key to be unchanged. So an override need not end it.
 	SurvivesOverride bool `protobuf:"varint,31,opt,name=survives_override,json=survivesOverride,proto3" json:"survives_override,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The worker has stopped the attempt, which did not lose.
+	Interrupted   bool `protobuf:"varint,160,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retry) Reset() {
@@ -1829,6 +1849,13 @@ func (x *Retry) GetRepair() bool {
 func (x *Retry) GetSurvivesOverride() bool {
 	if x != nil {
 		return x.SurvivesOverride
+	}
+	return false
+}
+
+func (x *Retry) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
 	}
 	return false
 }
@@ -2938,7 +2965,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
 	"\fSEARCH_AGAIN\x10\x14\x12\r\n" +
-	"\tFORBIDDEN\x10<\"\x82\x03\n" +
+	"\tFORBIDDEN\x10<\"\xa9\x03\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2953,7 +2980,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06by_age\x18\x1e \x01(\bR\x05byAge\x12$\n" +
 	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
-	"lostWorker\"]\n" +
+	"lostWorker\x12%\n" +
+	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
@@ -2962,7 +2990,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xfc\x03\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x8f\x04\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2983,7 +3011,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\arestart\x184 \x01(\bR\arestart\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12 \n" +
 	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12.\n" +
-	"\x06ending\x18Q \x01(\v2\x16.branchyard.v1.ReceiptR\x06ending\"\x99\x01\n" +
+	"\x06ending\x18Q \x01(\v2\x16.branchyard.v1.ReceiptR\x06ending\x12\x11\n" +
+	"\x03try\x18\xa0\x01 \x01(\rR\x03try\"\x99\x01\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
@@ -3015,12 +3044,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06Permit\x12\x1a\n" +
 	"\breviewed\x18\x01 \x01(\bR\breviewed\x12!\n" +
 	"\fpassed_check\x18\x02 \x03(\tR\vpassedCheck\x12%\n" +
-	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\xc0\x01\n" +
+	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\xe3\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12+\n" +
-	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\"\x82\x02\n" +
+	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\x12!\n" +
+	"\vinterrupted\x18\xa0\x01 \x01(\bR\vinterrupted\"\x82\x02\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +

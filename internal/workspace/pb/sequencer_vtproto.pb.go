@@ -339,6 +339,7 @@ func (m *Start) CloneVT() *Start {
 	r.ByAge = m.ByAge
 	r.LostToOthers = m.LostToOthers
 	r.LostWorker = m.LostWorker
+	r.Interruptions = m.Interruptions
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -417,6 +418,7 @@ func (m *Accept) CloneVT() *Accept {
 	r.Restart = m.Restart
 	r.Operators = m.Operators
 	r.Bookkeeping = m.Bookkeeping
+	r.Try = m.Try
 	if rhs := m.Ending; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Receipt }); ok {
 			r.Ending = vtpb.CloneVT()
@@ -624,6 +626,7 @@ func (m *Retry) CloneVT() *Retry {
 	r.Footprint = m.Footprint.CloneVT()
 	r.Repair = m.Repair
 	r.SurvivesOverride = m.SurvivesOverride
+	r.Interrupted = m.Interrupted
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*api.Conflict, len(rhs))
 		for k, v := range rhs {
@@ -1725,6 +1728,9 @@ func (this *Start) EqualVT(that *Start) bool {
 	if this.LostWorker != that.LostWorker {
 		return false
 	}
+	if this.Interruptions != that.Interruptions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1847,6 +1853,9 @@ func (this *Accept) EqualVT(that *Accept) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Ending, that.Ending) {
+		return false
+	}
+	if this.Try != that.Try {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2154,6 +2163,9 @@ func (this *Retry) EqualVT(that *Retry) bool {
 		return false
 	}
 	if this.SurvivesOverride != that.SurvivesOverride {
+		return false
+	}
+	if this.Interrupted != that.Interrupted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3561,6 +3573,13 @@ func (m *Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Interruptions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interruptions))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.LostWorker) > 0 {
 		i -= len(m.LostWorker)
 		copy(dAtA[i:], m.LostWorker)
@@ -3811,6 +3830,13 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Try != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Try))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Ending != nil {
 		if vtmsg, ok := interface{}(m.Ending).(interface {
@@ -4441,6 +4467,18 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Interrupted {
+		i--
+		if m.Interrupted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SurvivesOverride {
 		i--
@@ -5946,6 +5984,9 @@ func (m *Start) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Interruptions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Interruptions))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6061,6 +6102,9 @@ func (m *Accept) SizeVT() (n int) {
 			l = proto.Size(m.Ending)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Try != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Try))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6257,6 +6301,9 @@ func (m *Retry) SizeVT() (n int) {
 		n += 2
 	}
 	if m.SurvivesOverride {
+		n += 3
+	}
+	if m.Interrupted {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8773,6 +8820,25 @@ func (m *Start) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostWorker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
+			}
+			m.Interruptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interruptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9459,6 +9525,25 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)
+			}
+			m.Try = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Try |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10833,6 +10918,26 @@ func (m *Retry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SurvivesOverride = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Interrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15285,6 +15390,25 @@ func (m *Start) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostWorker = stringValue
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
+			}
+			m.Interruptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interruptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15999,6 +16123,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)
+			}
+			m.Try = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Try |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17393,6 +17536,26 @@ func (m *Retry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SurvivesOverride = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Interrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,21 @@
+package admission
+
+import "slices"
+
+// Blocked says that one of the run's calls waits for a shard that is out of reach, until a matching Unblocked.
+// Such a run puts no load on the cluster, so it holds back none of its tenant's others.
+func (t *Ticket) Blocked() { t.update(func() { t.blocked++ }) }
+
+// Unblocked follows Blocked.
+func (t *Ticket) Unblocked() { t.update(func() { t.blocked-- }) }
+
+// PlaceWanted reports whether some run waits for a place of this one's kind, or for memory.
+func (t *Ticket) PlaceWanted() bool {
+	c := t.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return t.hasPlace && slices.ContainsFunc(c.active, func(l *line) bool {
+		q := &l.queues[t.queue.kind]
+		return q.len() > 0 && !c.hasRoom(q)
+	})
+}
