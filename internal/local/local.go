@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -24,6 +25,8 @@ type Cluster struct {
 	Program string
 	// Attached nodes die with this process. Temporary clusters use it.
 	Attached bool
+	// StartProcess, if set, takes the place of the command's own Start.
+	StartProcess func(node string, command *exec.Cmd) error
 }
 
 // Size says how many nodes of each role a cluster has.

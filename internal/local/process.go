@@ -54,7 +54,12 @@ func (c *Cluster) Launch(name string, flags ...string) (exited <-chan struct{}, 
 		// The signal follows the starting thread, which Go ends only for a goroutine that locked it.
 		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	}
-	if err := command.Start(); err != nil {
+	if c.StartProcess != nil {
+		err = c.StartProcess(name, command)
+	} else {
+		err = command.Start()
+	}
+	if err != nil {
 		return nil, err
 	}
 	done := make(chan struct{})

@@ -62,7 +62,7 @@ func RunCampaign(ctx context.Context, options Options) (report *CampaignReport, 
 	if err != nil {
 		return nil, err
 	}
-	err = withTrial(ctx, options, func(t *trial) error {
+	err = withTrial(ctx, options, faults, func(t *trial) error {
 		load := &queuedLoad{
 			trial: t, campaign: t.client.Campaign("chaos"), failing: map[string]bool{},
 			random: rand.New(rand.NewPCG(uint64(options.Seed), 0)),

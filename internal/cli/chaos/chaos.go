@@ -60,7 +60,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = withTrial(ctx, options, func(t *trial) (err error) {
+	err = withTrial(ctx, options, faults, func(t *trial) (err error) {
 		report, err = t.bench(ctx, options, source, faults)
 		return err
 	})
@@ -68,8 +68,8 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 }
 
 // withTrial starts a cluster, and stops it once run has returned.
-func withTrial(ctx context.Context, options Options, run func(*trial) error) (err error) {
-	t := &trial{progress: options.Progress}
+func withTrial(ctx context.Context, options Options, faults []*Fault, run func(*trial) error) (err error) {
+	t := &trial{progress: options.Progress, gates: syncGates{}}
 	if t.cluster, err = local.Create(options.Dir, options.Size, zones, identity.Options{Shards: local.DefaultShards, AllowInline: options.Agents == bench.Inline}); err != nil {
 		return err
 	}
@@ -78,6 +78,14 @@ func withTrial(ctx context.Context, options Options, run func(*trial) error) (er
 		return err
 	}
 	defer t.network.close()
+	defer t.gates.close()
+	if slices.ContainsFunc(faults, func(f *Fault) bool { return f.action.name == hungDisk }) {
+		t.cluster.StartProcess = t.gates.start
+		syncing := slices.Concat(t.cluster.WithRole(identity.Sequencer), t.cluster.WithRole(identity.Store))
+		if err := t.gates.add(syncing); err != nil {
+			return err
+		}
+	}
 	defer func() { err = errors.Join(err, t.cluster.Down()) }()
 	if err := t.connect(ctx); err != nil {
 		return err

@@ -26,7 +26,7 @@ const (
 	zone = "zone"
 )
 
-const oldDisk, outage = "old-disk", "outage"
+const oldDisk, hungDisk, outage = "old-disk", "hung-disk", "outage"
 
 // zones is how many the cluster has.
 const zones = identity.SafeZones
@@ -62,6 +62,7 @@ var actions = []action{
 	{"delay", anyNode, false, inject.Action{Slows: true, Spares: true, Inject: delay}},
 	{"empty-disk", anyNode, false, inject.EmptyDisk},
 	{oldDisk, anyNode, false, inject.Action{Inject: restoreOldDisk}},
+	{hungDisk, withDisk, true, inject.Action{Inject: hangDisk}},
 	{"damage", withDisk, false, inject.Damage},
 	{"truncate", withDisk, false, inject.Truncate},
 }
@@ -155,7 +156,7 @@ func (f *Fault) role() string {
 
 // hold is how long the fault lasts, at least.
 func (f *Fault) hold() time.Duration {
-	if f.action.name == outage {
+	if f.action.name == outage || f.action.name == hungDisk && f.target == identity.Store {
 		return outageHold
 	}
 	if f.action.long || f.target == identity.Worker {

@@ -25,6 +25,7 @@ type trial struct {
 	ctx      context.Context
 	cluster  *local.Cluster
 	network  *network
+	gates    syncGates
 	client   *client.Client
 	progress io.Writer
 	start    time.Time
