@@ -110,6 +110,7 @@ certificate. For a local cluster, one call does all of that but for the joined w
 func reissue(ctx context.Context, cluster *identity.Cluster) error {
 	err := cluster.Edit(func() error {
 		cluster.Generation++
+		cluster.SplitKeys = true
 		return nil
 	})
 	if err != nil || !cluster.Local {

@@ -46,6 +46,9 @@ type Cluster struct {
 	// Generation is that of the certificates in the nodes' files. Those before OldestGeneration have been retired.
 	Generation       uint32 `json:"generation,omitempty"`
 	OldestGeneration uint32 `json:"oldest_generation,omitempty"`
+	// SplitKeys gives gateways a pki.SplitKey. It is set in a new cluster, and by a rotation of the certificates,
+	// since the sequencers must have their new files first.
+	SplitKeys bool `json:"split_keys,omitempty"`
 	// Local says that up made the cluster, and Founded that it has served.
 	Local   bool `json:"local,omitempty"`
 	Founded bool `json:"founded,omitempty"`
@@ -97,6 +100,7 @@ func Create(c *Cluster) error {
 	); err != nil {
 		return err
 	}
+	c.SplitKeys = true
 	return c.Save()
 }
 
@@ -120,20 +124,36 @@ func (c *Cluster) Save() error {
 		return err
 	}
 	for _, member := range c.Members {
-		host, _, _ := net.SplitHostPort(member.HTTPAddress)
-		credentials, err := c.Issue(member.Name, member.Role, host)
-		if err != nil {
+		settings := Settings{
+			Format: format, Member: member, Options: c.Options, Sequencers: c.WithRole(Sequencer),
+			AdminTokenHash: pki.HashToken(token), Routes: c.Routes[member.Name],
+		}
+		if err := c.addCredentials(&settings); err != nil {
 			return err
 		}
-		if err := writeJSON(c.SettingsPath(member.Name), Settings{
-			Format: format, Member: member, Options: c.Options, Sequencers: c.WithRole(Sequencer),
-			Credentials: credentials, AdminTokenHash: pki.HashToken(token), Routes: c.Routes[member.Name],
-		}); err != nil {
+		if err := writeJSON(c.SettingsPath(member.Name), settings); err != nil {
 			return err
 		}
 	}
 	c.Format = format
 	return writeJSON(c.path("cluster.json"), c)
+}
+
+func (c *Cluster) addCredentials(to *Settings) error {
+	authority, err := c.Authority()
+	if err != nil {
+		return err
+	}
+	if to.Role == Sequencer {
+		to.SigningShare = authority.SigningShare()
+	}
+	host, _, _ := net.SplitHostPort(to.HTTPAddress)
+	if to.Role == Gateway && c.SplitKeys {
+		to.Credentials, to.SplitKey, err = authority.IssueGateway(c.Generation, to.Name, host)
+	} else {
+		to.Credentials, err = authority.IssueIn(c.Generation, to.Name, to.Role, host)
+	}
+	return err
 }
 
 func (c *Cluster) check() error {

@@ -56,6 +56,9 @@ type Settings struct {
 	Sequencers     []Member        `json:"sequencers"`
 	Credentials    pki.Credentials `json:"credentials"`
 	AdminTokenHash []byte          `json:"admin_token_hash"`
+	// SplitKey is set for a gateway, and SigningShare for a sequencer, unless the file is from before Cluster.SplitKeys.
+	SplitKey     *pki.SplitKey `json:"split_key,omitempty"`
+	SigningShare []byte        `json:"signing_share,omitempty"`
 	// Routes maps the addresses of other nodes to those through which this one reaches them.
 	Routes map[string]string `json:"routes,omitempty"`
 

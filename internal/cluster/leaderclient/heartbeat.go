@@ -152,7 +152,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 	l.heard.Store(&Heard{response.Index, beat.Node.Incarnation})
 	l.noteTold(beat, response)
 	if response.Config.GetEpoch() > beat.ConfigEpoch {
-		l.node.SetTrust(response.Config.Trust)
+		l.node.SetConfig(response.Config)
 		close(l.view.Swap(&view{response.Config, make(chan struct{})}).replaced)
 	}
 	l.tryOwnGateway()

@@ -53,6 +53,8 @@ type Node struct {
 
 	trust        *trust
 	trustChanged chan struct{}
+	config       atomic.Pointer[pb.Config] // the last that SetConfig was given
+	unsigned     atomic.Bool               // no sequencer signed the last handshake
 
 	tls       *tls.Config
 	lock      *os.File
@@ -94,6 +96,9 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 	n.Metrics.MustRegister(n.stalledGauge())
 	n.mountEndpoints()
 	n.Server.SetDistrust(trusted.refusal)
+	if n.Role == identity.Sequencer {
+		signHandshake.Handle(n.Server, n.serveHandshake)
+	}
 	go n.keepTrust()
 	return n, nil
 }
@@ -103,7 +108,7 @@ func (n *Node) Sequencers(config *pb.Config) (addresses []string) {
 	for _, member := range n.Settings.Sequencers {
 		addresses = append(addresses, member.Address)
 	}
-	for _, known := range config.Nodes {
+	for _, known := range config.GetNodes() {
 		if known.Role == identity.Sequencer && !slices.Contains(addresses, known.Address) {
 			addresses = append(addresses, known.Address)
 		}
@@ -139,6 +144,10 @@ func sealed(line string) string { return line + "\n" + line + "\n" }
 
 // Listen opens both sockets and serves them until Close. Register handlers first.
 func (n *Node) Listen() error {
+	httpTLS, err := n.httpTLS()
+	if err != nil {
+		return err
+	}
 	peers, err := n.socket(n.Settings.Address)
 	if err != nil {
 		return err
@@ -163,7 +172,7 @@ func (n *Node) Listen() error {
 	server.Protocols.SetUnencryptedHTTP2(true)
 	clients = tunedListener{clients}
 	if !identity.Plaintext(n.Settings.HTTPAddress) {
-		clients = tls.NewListener(clients, &tls.Config{Certificates: n.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}})
+		clients = tls.NewListener(clients, httpTLS)
 	}
 	context.AfterFunc(n.closing, func() { server.Close() })
 	go n.Server.Serve(n.closing, peers)

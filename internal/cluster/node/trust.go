@@ -58,8 +58,10 @@ func (t *trust) forDialling(config *tls.Config) *tls.Config {
 	return dialling
 }
 
-// SetTrust takes the trust of a configuration, unless the node has a newer one. One goroutine calls it.
-func (n *Node) SetTrust(next *pb.Trust) {
+// SetConfig takes a configuration's sequencers, and its trust unless the node has a newer one. One goroutine calls it.
+func (n *Node) SetConfig(config *pb.Config) {
+	n.config.Store(config)
+	next := config.Trust
 	if next.GetRevision() <= n.trust.current.Load().GetRevision() {
 		return
 	}

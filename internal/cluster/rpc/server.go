@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/batching"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
 const (
@@ -47,7 +48,6 @@ func (h handler) allows(roles []string) bool {
 }
 
 // NewServer returns a server for a TLS configuration that verifies its callers' certificates.
-// A caller's roles are its certificate's organizational units.
 func NewServer(config *tls.Config) *Server {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
@@ -89,7 +89,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 		return
 	}
 	chain := conn.ConnectionState().PeerCertificates
-	roles := chain[0].Subject.OrganizationalUnit
+	roles := pki.Roles(chain[0])
 	var judge *Distrust
 	var verdict error
 	refusal := func() error {

@@ -460,6 +460,67 @@ func (x *Shard) GetLeaving() []string {
 	return nil
 }
 
+// Handshake asks a sequencer to sign a client's TLS handshake with a gateway. The reply has only the signature.
+type Handshake struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seed          []byte                 `protobuf:"bytes,1,opt,name=seed,proto3" json:"seed,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handshake) Reset() {
+	*x = Handshake{}
+	mi := &file_branchyard_cluster_config_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handshake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handshake) ProtoMessage() {}
+
+func (x *Handshake) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_config_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
+func (*Handshake) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_config_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Handshake) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Handshake) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Handshake) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_branchyard_cluster_config_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_config_proto_rawDesc = "" +
@@ -504,7 +565,11 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\tR\aleavingB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
+	"\aleaving\x18\x03 \x03(\tR\aleaving\"U\n" +
+	"\tHandshake\x12\x12\n" +
+	"\x04seed\x18\x01 \x01(\fR\x04seed\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignatureB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_config_proto_rawDescOnce sync.Once
@@ -518,21 +583,22 @@ func file_branchyard_cluster_config_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_config_proto_rawDescData
 }
 
-var file_branchyard_cluster_config_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_branchyard_cluster_config_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_branchyard_cluster_config_proto_goTypes = []any{
 	(*Config)(nil),      // 0: branchyard.cluster.Config
 	(*Trust)(nil),       // 1: branchyard.cluster.Trust
 	(*Node)(nil),        // 2: branchyard.cluster.Node
 	(*Shard)(nil),       // 3: branchyard.cluster.Shard
-	(*api.Tenant)(nil),  // 4: branchyard.v1.Tenant
-	(*api.JoinKey)(nil), // 5: branchyard.v1.JoinKey
+	(*Handshake)(nil),   // 4: branchyard.cluster.Handshake
+	(*api.Tenant)(nil),  // 5: branchyard.v1.Tenant
+	(*api.JoinKey)(nil), // 6: branchyard.v1.JoinKey
 }
 var file_branchyard_cluster_config_proto_depIdxs = []int32{
 	2, // 0: branchyard.cluster.Config.nodes:type_name -> branchyard.cluster.Node
 	3, // 1: branchyard.cluster.Config.shards:type_name -> branchyard.cluster.Shard
-	4, // 2: branchyard.cluster.Config.tenants:type_name -> branchyard.v1.Tenant
+	5, // 2: branchyard.cluster.Config.tenants:type_name -> branchyard.v1.Tenant
 	1, // 3: branchyard.cluster.Config.trust:type_name -> branchyard.cluster.Trust
-	5, // 4: branchyard.cluster.Config.join_keys:type_name -> branchyard.v1.JoinKey
+	6, // 4: branchyard.cluster.Config.join_keys:type_name -> branchyard.v1.JoinKey
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -551,7 +617,7 @@ func file_branchyard_cluster_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_config_proto_rawDesc), len(file_branchyard_cluster_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

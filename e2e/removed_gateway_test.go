@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
+)
+
+func TestARemovedGatewaysFileConvincesNoClient(t *testing.T) {
+	c := up(t, "--stores", "1", "--workers", "1")
+	folder := succeeds(identity.Open(c.dir))(t)
+	token := succeeds(folder.AdminToken())(t)
+	handshake := func(address string) error {
+		conn, err := tls.Dial("tcp", address, succeeds(pki.ClientTLS(token))(t))
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+
+	// A gateway uses TLS at any name but "localhost", so this spelling gets it on loopback.
+	free := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t)
+	address := strings.Replace(free.Addr().String(), "127.0.0.1", "LOCALHOST", 1)
+	settings := succeeds(identity.ReadSettings(folder.SettingsPath("gateway-2")))(t)
+	file := strings.ReplaceAll(c.read(folder.SettingsPath("gateway-2")), settings.HTTPAddress, address)
+	c.ok("node", "stop", "gateway-2")
+	config := writeFiles(t, "node.json", file) + "/node.json"
+	gateway := c.command(t.Context(), "serve", "--config", config, "--data", t.TempDir())
+	c.must(errors.Join(free.Close(), gateway.Start()))
+	t.Cleanup(func() { _ = gateway.Wait() })
+	eventually(t, "the gateway serves TLS", func() bool { return handshake(address) == nil })
+	c.python(`
+import sys
+from branchyard.cluster import Cluster
+assert Cluster(["https://" + sys.argv[1]], sys.argv[2]).start("true").wait().committed`, address, token)
+
+	c.ok("node", "stop", "--kill", "sequencer-1")
+	for range 10 {
+		c.must(handshake(address))
+	}
+	c.ok("node", "remove", "gateway-2")
+	// A gateway asks every sequencer, so one failure shows that all refuse it.
+	eventually(t, "clients refuse the gateway", func() bool {
+		err := handshake(address)
+		return err != nil && strings.Contains(err.Error(), "remote error")
+	})
+
+	own := httptest.NewUnstartedServer(http.NotFoundHandler())
+	own.TLS = &tls.Config{Certificates: succeeds(settings.Credentials.Mutual())(t).Certificates}
+	own.StartTLS()
+	defer own.Close()
+	if handshake(own.Listener.Addr().String()) == nil {
+		t.Error("a client accepted the key in the gateway's file")
+	}
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// signHedge is how long a sequencer has to sign before the next is asked too.
+const signHedge = 50 * time.Millisecond
+
+// signHandshake is served by every sequencer, with or without a leader. See pki.SplitKey.
+var signHandshake = rpc.Method[pb.Handshake, pb.Handshake]{
+	ID: 160, Name: "sign a handshake", From: []string{identity.Gateway},
+}
+
+func (n *Node) serveHandshake(_ context.Context, request *pb.Handshake) (*pb.Handshake, error) {
+	if len(n.Settings.SigningShare) == 0 {
+		return nil, fmt.Errorf("%s has no signing share: restart it with its new file", n.Name)
+	}
+	signature, err := pki.SignHandshake(n.Settings.SigningShare, request.Seed, request.Digest)
+	return &pb.Handshake{Signature: signature}, err
+}
+
+// httpTLS returns the configuration of the node's HTTP port.
+func (n *Node) httpTLS() (*tls.Config, error) {
+	config := &tls.Config{Certificates: n.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
+	if n.Settings.SplitKey == nil {
+		return config, nil
+	}
+	certificate, err := n.Settings.SplitKey.TLS(n.Settings.Credentials.Authority, n.askForSignature)
+	// A session that was resumed would need no signature.
+	config.Certificates, config.SessionTicketsDisabled = []tls.Certificate{certificate}, true
+	return config, err
+}
+
+func (n *Node) askForSignature(digest []byte) ([]byte, error) {
+	type answer struct {
+		signature []byte
+		err       error
+	}
+	signers := n.signers()
+	request, answers := &pb.Handshake{Seed: n.Settings.SplitKey.Seed, Digest: digest}, make(chan answer, len(signers))
+	var failures []error
+	for asked := 0; len(failures) < len(signers); asked++ {
+		if asked < len(signers) {
+			signHandshake.Go(signers[asked], request, func(reply *pb.Handshake, err error) {
+				answers <- answer{reply.GetSignature(), err}
+			})
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				n.unsigned.Store(false)
+				return a.signature, nil
+			}
+			failures = append(failures, a.err)
+		case <-time.After(signHedge):
+		}
+	}
+	err := errors.Join(failures...)
+	if !n.unsigned.Swap(true) {
+		n.Log.Error("clients cannot connect, since no sequencer signs for this gateway", "error", err)
+	}
+	return nil, err
+}
+
+// signers returns the sequencers in random order, with the silent ones last.
+func (n *Node) signers() (order []*rpc.Client) {
+	addresses := n.Sequencers(n.config.Load())
+	for _, i := range rand.Perm(len(addresses)) {
+		if signer := n.Peers.To(addresses[i]); signer.Silent() {
+			order = append(order, signer)
+		} else {
+			order = slices.Insert(order, 0, signer)
+		}
+	}
+	return order
+}
