@@ -85,6 +85,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.link = leaderclient.Start(linked, n, func(beat *pb.Heartbeat) { w.report(beat, serving) })
 	w.sequencer = newSequencer(w.link)
 	files := storeclient.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))
+	files.FollowChanges()
 	w.searches = searchclient.New(files)
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,

@@ -102,6 +102,9 @@ func (r reader) List(ctx context.Context, dir string, content bool) ([]*pb.Entry
 	return r.list(ctx, storeapi.ShardOf(pb.Space_CONTEXT, dir, r.shards()), pb.Space_PATHS, dir, content)
 }
 
+func (reader) Cached(string, bool) *pb.Entry         { return nil }
+func (reader) CachedList(string) ([]*pb.Entry, bool) { return nil, false }
+
 func (reader) Listed(_ string, listed *pb.Entry) *pb.Entry {
 	if listed.Kind == pb.Entry_DIRECTORY {
 		return listed

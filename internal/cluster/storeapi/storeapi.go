@@ -111,3 +111,9 @@ func SpaceOf(m *pb.Mutation) pb.Space {
 func Holders(shard *pb.Shard) []string {
 	return slices.Concat(shard.Replicas, shard.Leaving, shard.Joining)
 }
+
+// PathTag stands for a path in PathChanges. A collision only makes a cache drop more than it must.
+func PathTag(path string) uint32 { return keys.Short(keys.File(path)) }
+
+// ListingTag stands for all the entries of a directory, with their attributes.
+func ListingTag(dir string) uint32 { return keys.Short(keys.Names(dir)) }

@@ -34,7 +34,7 @@ type Client struct {
 	met     atomic.Int32 // how many have been numbered
 	latency atomic.Int64 // a moving average of reads, in nanoseconds
 
-	files  *files
+	files  *pathCache
 	blocks *shared[block, []byte]
 	ropes  *shared[string, *ropes]
 }
@@ -43,7 +43,7 @@ type Client struct {
 func New(peers *rpc.Pool, config func() *pb.Config, cacheBytes int64) *Client {
 	return &Client{
 		peers: peers, config: config, started: time.Now(), phase: rand.IntN(1 << 16),
-		files:  newFiles(cacheBytes / 3 * 2),
+		files:  newPathCache(cacheBytes / 3 * 2),
 		blocks: newShared[block, []byte](cacheBytes/6, 4),
 		ropes:  newShared[string, *ropes](cacheBytes/6, 1),
 	}

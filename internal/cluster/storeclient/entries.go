@@ -47,12 +47,16 @@ func collect(sequence iter.Seq2[*pb.Entry, error]) (entries []*pb.Entry, err err
 // nextPage reads a page of a listing, and leaves the request ready for the next. At the end its Page is empty.
 func (s Snapshot) nextPage(ctx context.Context, request *pb.ListRequest) ([]*pb.Entry, error) {
 	request.Tenant, request.Version = s.Tenant, s.Version
+	if request.Space == pb.Space_PATHS {
+		request.ChangesAfter = s.client.files.changesAfter(s.client.Shards())
+	}
 	reply, err := ask(ctx, s.client, storeapi.List, int(request.Shard), request, func(reply *pb.ListReply) (err error) {
 		for _, entry := range reply.Entries {
 			err = errors.Join(err, checkContent(entry))
 		}
 		return err
 	})
+	s.client.files.apply(reply.GetChanges())
 	request.Page = reply.GetNextPage()
 	return reply.GetEntries(), err
 }

@@ -1,11 +1,6 @@
 package storeclient
 
 import (
-	"hash/maphash"
-	"math/rand/v2"
-	"sync"
-
-	"github.com/branchyard/branchyard/internal/base/cache"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/delta"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -16,8 +11,11 @@ import (
 type file struct {
 	path  []byte
 	short [56]byte // holds the path if it fits
+	validity
 	entry pb.Entry
 	body  pb.Body
+	// listing is not nil if this stands for the entries of the directory at path.
+	listing []*pb.Entry
 }
 
 // decode keeps encoded. If the content is left out, it makes it from the known version of the file, where it can.
@@ -46,6 +44,18 @@ func fileOf(e *pb.Entry) *file {
 	}}
 }
 
+// complete reports whether the entry is all that a lookup with content gives.
+func (f *file) complete() bool {
+	e := &f.entry
+	return e.Kind != pb.Entry_FILE || e.HasContent || e.Edits > 0 || e.Size > storeapi.SmallFile
+}
+
+// weight is about how much memory it takes.
+func (f *file) weight() int {
+	const overhead, listedBytes = 620, 400
+	return overhead + len(f.path) + len(f.entry.Content) + listedBytes*len(f.listing)
+}
+
 // version is zero for a nil file.
 func (f *file) version() uint64 {
 	if f == nil {
@@ -54,59 +64,11 @@ func (f *file) version() uint64 {
 	return f.entry.Version
 }
 
-// files caches some version of each small file that was read lately, with its content.
-type files struct {
-	seed  maphash.Seed
-	mutex sync.Mutex
-	table *cache.Table[*file]
-}
-
-func newFiles(capacity int64) *files {
-	return &files{seed: maphash.MakeSeed(), table: cache.NewTable[*file](capacity, rand.Uint64(), nil)}
-}
-
 // A wanted is one name of a lookup.
 type wanted struct {
 	place        int // among the caller's names
 	group        int // the number of the one that holds it
 	name         string
-	hash         uint64
+	tag          uint32
 	known, fresh *file // from the cache, and from the store if that one did not hold
-}
-
-// recall sets what is known of some paths, in passes whose loads do not depend on each other.
-func (c *files) recall(paths []wanted) {
-	for i := range paths {
-		paths[i].hash = maphash.String(c.seed, paths[i].name)
-	}
-	c.mutex.Lock()
-	for i := range paths {
-		c.table.Touch(paths[i].hash)
-	}
-	for i := range paths {
-		paths[i].known, _ = c.table.Get(paths[i].hash)
-	}
-	c.mutex.Unlock()
-	for i := range paths {
-		if f := paths[i].known; f != nil {
-			cache.Touch(uint64(len(f.path)+len(f.entry.Content)) + f.entry.Version)
-		}
-	}
-	for i := range paths {
-		if f := paths[i].known; f != nil && string(f.path) != paths[i].name {
-			paths[i].known = nil
-		}
-	}
-}
-
-// keep caches a file that came with its content, and that nobody else has yet.
-func (c *files) keep(path string, f *file) {
-	if f.entry.HasContent {
-		const overhead = 600
-		f.path = append(f.short[:0], path...)
-		hash := maphash.String(c.seed, path)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.table.Put(hash, f, uint32(overhead+len(path)+len(f.entry.Content)))
-	}
 }

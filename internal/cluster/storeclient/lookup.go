@@ -75,12 +75,13 @@ func (l *lookup) prepare(parts []*part) (*pb.LookupRequest, func(*pb.LookupReply
 	for _, p := range parts {
 		asked = append(asked, p.names[:min(len(p.names), maxNames-len(asked))]...)
 	}
-	if l.space == pb.Space_PATHS {
-		l.client.files.recall(asked)
-	}
 	request := &pb.LookupRequest{
 		Tenant: l.Tenant, Version: l.Version, Space: l.space, Content: l.content, OnlyCurrent: l.onlyCurrent,
 		Names: make([]string, len(asked)), Known: make([]uint64, len(asked)),
+	}
+	if l.space == pb.Space_PATHS {
+		l.client.files.recall(asked)
+		request.ChangesAfter = l.client.files.changesAfter(l.client.Shards())
 	}
 	for i, w := range asked {
 		request.Names[i], request.Known[i] = w.name, w.known.version()
@@ -90,9 +91,12 @@ func (l *lookup) prepare(parts []*part) (*pb.LookupRequest, func(*pb.LookupReply
 		if err := decodeEntries(reply.Entries, asked); err != nil {
 			return err
 		}
-		for i, w := range asked[:len(reply.Entries)] {
-			if l.entries[w.place] = &cmp.Or(w.fresh, w.known).entry; w.fresh.version() > request.Known[i] {
-				l.client.files.keep(w.name, w.fresh)
+		l.client.files.apply(reply.Changes)
+		for _, w := range asked[:len(reply.Entries)] {
+			found := cmp.Or(w.fresh, w.known)
+			l.entries[w.place] = &found.entry
+			if l.space == pb.Space_PATHS {
+				l.client.files.keep(w.name, found, l.Version)
 			}
 		}
 		for _, p := range parts {

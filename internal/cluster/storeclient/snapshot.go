@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/big"
-	"strings"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -61,13 +62,30 @@ func each(count int, do func(int) error) error {
 // List returns a directory's entries, sorted by name. The root is "". A missing directory has none.
 // With content set, later lookups of its small files need not fetch them again.
 func (s Snapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {
+	if entries, cached := s.CachedList(dir); cached && !content {
+		return entries, nil
+	}
 	entries, err := collect(s.entries(ctx, &pb.ListRequest{Prefix: dir, Content: content}))
 	for _, entry := range entries {
 		if entry.HasContent {
-			s.client.files.keep(strings.TrimPrefix(dir+"/"+entry.Name, "/"), fileOf(entry))
+			s.client.files.keep(keys.Child(dir, entry.Name), fileOf(entry), s.Version)
 		}
 	}
+	if err == nil && !content && s.client.files.recent != nil {
+		s.client.files.keep(dir, &file{listing: append([]*pb.Entry{}, entries...)}, s.Version)
+	}
 	return entries, err
+}
+
+// Cached returns what Lookup would with content, or Current if onlyCurrent is set. It is nil if that takes a call.
+func (s Snapshot) Cached(path string, onlyCurrent bool) *pb.Entry {
+	return s.client.files.entry(path, s.Version, onlyCurrent)
+}
+
+// CachedList returns what List would without content, or false if that takes a call.
+func (s Snapshot) CachedList(dir string) ([]*pb.Entry, bool) {
+	entries := s.client.files.listing(dir, s.Version)
+	return slices.Clone(entries), entries != nil
 }
 
 // Listed returns what Lookup would, with content, for an entry of this snapshot's List. It is nil if that

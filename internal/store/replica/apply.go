@@ -83,6 +83,7 @@ func (r *Replica) newApplier(feed *Feed) *applier {
 	}
 	for number := range r.listed {
 		r.listed[number].reset()
+		r.changing[number] = r.changing[number][:0]
 	}
 	for _, number := range feed.shards {
 		s := r.shards[number]
@@ -300,6 +301,8 @@ func (a *applier) show() {
 		if s := a.shards[number]; at != nil {
 			if a.published > 0 {
 				s.forget(at.version)
+			} else {
+				s.changed.extend(s.at.Load().version, at.version, a.changing[number])
 			}
 			s.at.Store(at)
 		}

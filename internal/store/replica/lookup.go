@@ -56,6 +56,7 @@ func (r *Replica) LookupWith(scratch *Scratch, request *pb.LookupRequest) (*pb.L
 		}
 		reply.Entries, size = append(reply.Entries, encoded), size+len(encoded)
 	}
+	reply.Changes = r.pathChanges(request.ChangesAfter)
 	return reply, nil
 }
 

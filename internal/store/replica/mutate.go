@@ -36,6 +36,9 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 		if serial != 0 {
 			continue
 		}
+		if n.space == pb.Space_PATHS {
+			a.changing[s.number] = append(a.changing[s.number], changeOf(m.Key, version))
+		}
 		if m.Creates || m.Op == pb.Mutation_ADD_DIR {
 			a.evicted = append(a.evicted, sightingOf(s, name{rosters, keys.Parent(m.Key)}))
 		}

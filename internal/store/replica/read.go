@@ -74,7 +74,7 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 		}
 		lower = later(lower, successor(groupKey(request.Shard, request.Space, after, true)))
 	}
-	reply, size := &pb.ListReply{}, 0
+	reply, size := &pb.ListReply{Changes: r.pathChanges(request.ChangesAfter)}, 0
 	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {
 		if request.Space == pb.Space_PATHS && request.After == "" && len(request.Page) == 0 && !request.Content && !request.Removed {
 			entries, cached, err := r.listCached(s, request.Prefix, request.Version)

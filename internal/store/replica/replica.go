@@ -85,12 +85,13 @@ type Replica struct {
 	nameBytes, filterBytes int64 // for all the shards that the store holds
 	filterWords            int64 // guarded by writing: the most for each shard
 
-	caching   sync.Mutex // the mutex of every shard's currents; no other is taken under it
-	appending sync.Mutex // held from writing pieces until they can be found; taken before writing
-	writing   sync.Mutex // held by whoever writes rows
-	indexed   location   // guarded by writing: as in StoreState
-	dirty     bool       // guarded by writing: there is something for Sync to do
-	listed    []rowList  // guarded by writing: for each shard, the rows that the batch in hand will defer
+	caching   sync.Mutex     // the mutex of every shard's currents; no other is taken under it
+	appending sync.Mutex     // held from writing pieces until they can be found; taken before writing
+	writing   sync.Mutex     // held by whoever writes rows
+	indexed   location       // guarded by writing: as in StoreState
+	dirty     bool           // guarded by writing: there is something for Sync to do
+	changing  [][]pathChange // guarded by writing: for each shard, the paths that the batch in hand changes
+	listed    []rowList      // guarded by writing: for each shard, the rows that the batch in hand will defer
 }
 
 // A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.
@@ -125,6 +126,7 @@ type shard struct {
 	deferred deferred
 	receipts receipts
 	currents *currents
+	changed  changeLog
 	cold     []byte // the key from which Warm goes on, or nil
 
 	mutex     sync.Mutex
@@ -139,6 +141,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	r.incarnation.Store(options.Incarnation)
 	r.nameBytes, r.filterBytes = max(memory/2, options.NameBytes), memory/8
 	r.deferLimit, r.listed = memory/32/int64(options.Shards), make([]rowList, options.Shards)
+	r.changing = make([][]pathChange, options.Shards)
 	for number := range uint32(options.Shards) {
 		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, 0, options.Seed)})
 	}

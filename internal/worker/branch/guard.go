@@ -117,6 +117,11 @@ func (b *Branch) admitCurrent(space pb.Space, names []string, name string) ([]*p
 	if b.isVouchedFor(space, names) {
 		return b.ask(names)
 	}
+	if space == pb.Space_PATHS {
+		if found := b.cached(names, true); found != nil {
+			return found, nil
+		}
+	}
 	found, err := b.snapshot.Current(b.ctx, space, names)
 	return found, b.stored(err)
 }

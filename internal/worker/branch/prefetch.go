@@ -39,7 +39,8 @@ func (f FS) StatWouldAsk(path string) bool {
 }
 
 func (b *Branch) wouldAsk(path string) bool {
-	return b.failure == nil && b.needsLookup(path) && b.atHand(path) == nil && b.checkPath(path) == nil
+	return b.failure == nil && b.needsLookup(path) && b.snapshot.Cached(path, b.shouldAdvance()) == nil &&
+		b.atHand(path) == nil && b.checkPath(path) == nil
 }
 
 // ListWouldAsk reports whether a List would wait for the stores.
@@ -48,7 +49,11 @@ func (f FS) ListWouldAsk(dir string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := b.paths[dir]
-	return b.failure == nil && (e == nil || !e.namesRead && !e.bare()) && b.findPrefetchedDir(dir) < 0
+	if b.failure != nil || e != nil && (e.namesRead || e.bare()) || b.findPrefetchedDir(dir) >= 0 {
+		return false
+	}
+	_, cached := b.snapshot.CachedList(dir)
+	return !cached
 }
 
 // atHand returns what the snapshot would say of a path, if that takes no round trip. It records nothing.
@@ -110,6 +115,9 @@ func (f FS) PrefetchDir(ctx context.Context, dir string, entries int) {
 func (b *Branch) askNames(dir string) ([]*pb.Entry, error) {
 	at := b.findPrefetchedDir(dir)
 	if at < 0 {
+		if listing, cached := b.snapshot.CachedList(dir); cached {
+			return listing, nil
+		}
 		return b.snapshot.List(b.ctx, dir, false)
 	}
 	result := b.dirsAhead[at]
@@ -135,6 +143,9 @@ func (b *Branch) ask(paths []string) ([]*pb.Entry, error) {
 			delete(b.ahead, paths[0])
 			return []*pb.Entry{entry}, nil
 		}
+	}
+	if found := b.cached(paths, false); found != nil {
+		return found, nil
 	}
 	return b.snapshot.Lookup(b.ctx, paths, true)
 }

@@ -44,3 +44,11 @@ func (s behind) Current(ctx context.Context, space pb.Space, names []string) ([]
 	}
 	return found, err
 }
+
+func (s behind) Cached(path string, onlyCurrent bool) *pb.Entry {
+	found := s.Snapshot.Cached(path, onlyCurrent)
+	if onlyCurrent && s.head.Cached(path, true) != found {
+		return nil
+	}
+	return found
+}

@@ -14,6 +14,8 @@ type Snapshot interface {
 	Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error)
 	Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error)
 	List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error)
+	Cached(path string, onlyCurrent bool) *pb.Entry
+	CachedList(dir string) ([]*pb.Entry, bool)
 	Listed(path string, listed *pb.Entry) *pb.Entry
 	ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error)
 	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)
@@ -51,3 +53,15 @@ func (v *view) findPrefetchedDir(dir string) int {
 }
 
 func (v *view) originOf(e *entry) origin { return origin{v.snapshot, e.path, e.base} }
+
+// cached returns the entries of some paths, or nil unless the worker has them all.
+func (v *view) cached(paths []string, onlyCurrent bool) (found []*pb.Entry) {
+	for _, path := range paths {
+		entry := v.snapshot.Cached(path, onlyCurrent)
+		if entry == nil {
+			return nil
+		}
+		found = append(found, entry)
+	}
+	return found
+}

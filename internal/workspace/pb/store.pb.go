@@ -248,7 +248,7 @@ func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditRow_Kind.Descriptor instead.
 func (AuditRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // FeedRequest asks a sequencer for committed entries. It waits, for a second at most, until there are some.
@@ -605,7 +605,9 @@ type LookupRequest struct {
 	// Attach the content of small files, unless it follows from the known version and the body's delta.
 	Content bool `protobuf:"varint,6,opt,name=content,proto3" json:"content,omitempty"`
 	// Fail if the replica knows of a change to any of the names after the version.
-	OnlyCurrent   bool `protobuf:"varint,7,opt,name=only_current,json=onlyCurrent,proto3" json:"only_current,omitempty"`
+	OnlyCurrent bool `protobuf:"varint,7,opt,name=only_current,json=onlyCurrent,proto3" json:"only_current,omitempty"`
+	// If set, asks for the PathChanges after these versions, one for each of the cluster's shards.
+	ChangesAfter  []uint64 `protobuf:"varint,20,rep,packed,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,11 +691,19 @@ func (x *LookupRequest) GetOnlyCurrent() bool {
 	return false
 }
 
+func (x *LookupRequest) GetChangesAfter() []uint64 {
+	if x != nil {
+		return x.ChangesAfter
+	}
+	return nil
+}
+
 type LookupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded Entry for each name, or no bytes if it is the known one.
 	// A reply that would be too large holds only the first few.
-	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries       [][]byte     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Changes       *PathChanges `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +745,77 @@ func (x *LookupReply) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *LookupReply) GetChanges() *PathChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// PathChanges tells a cache which paths and listings have changed on the shards that one store holds.
+type PathChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each shard, the version up to which this is complete. It is zero if the store has nothing to say.
+	Through []uint64 `protobuf:"varint,1,rep,packed,name=through,proto3" json:"through,omitempty"`
+	// The shards on which anything may have changed.
+	Gaps []uint32 `protobuf:"varint,2,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
+	// A hash of each changed path, and of its directory's listing: see storeapi.PathTag.
+	Tags          []uint32 `protobuf:"fixed32,3,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathChanges) Reset() {
+	*x = PathChanges{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathChanges) ProtoMessage() {}
+
+func (x *PathChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathChanges.ProtoReflect.Descriptor instead.
+func (*PathChanges) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PathChanges) GetThrough() []uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *PathChanges) GetGaps() []uint32 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *PathChanges) GetTags() []uint32 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 // ListRequest reads one page of a shard's names, in byte order.
 type ListRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -751,14 +832,16 @@ type ListRequest struct {
 	// Only the names that sort after this one.
 	After string `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
 	// Also the names that have been removed, as MISSING with that version. A removed directory has the mode S_IFDIR.
-	Removed       bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
+	// As in LookupRequest.
+	ChangesAfter  []uint64 `protobuf:"varint,20,rep,packed,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +853,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +866,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -849,18 +932,26 @@ func (x *ListRequest) GetRemoved() bool {
 	return false
 }
 
+func (x *ListRequest) GetChangesAfter() []uint64 {
+	if x != nil {
+		return x.ChangesAfter
+	}
+	return nil
+}
+
 type ListReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty at the end.
-	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage      []byte       `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	Changes       *PathChanges `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +963,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +976,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListReply) GetEntries() []*Entry {
@@ -898,6 +989,13 @@ func (x *ListReply) GetEntries() []*Entry {
 func (x *ListReply) GetNextPage() []byte {
 	if x != nil {
 		return x.NextPage
+	}
+	return nil
+}
+
+func (x *ListReply) GetChanges() *PathChanges {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -917,7 +1015,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1027,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1040,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanRequest) GetTenant() string {
@@ -995,7 +1093,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1105,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1118,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanReply) GetHits() [][]byte {
@@ -1067,7 +1165,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1177,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1190,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetTenant() string {
@@ -1153,7 +1251,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1263,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1276,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadReply) GetData() []byte {
@@ -1205,7 +1303,7 @@ type VersionsRequest struct {
 
 func (x *VersionsRequest) Reset() {
 	*x = VersionsRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1315,7 @@ func (x *VersionsRequest) String() string {
 func (*VersionsRequest) ProtoMessage() {}
 
 func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1328,7 @@ func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsRequest.ProtoReflect.Descriptor instead.
 func (*VersionsRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionsRequest) GetTenant() string {
@@ -1286,7 +1384,7 @@ type VersionsReply struct {
 
 func (x *VersionsReply) Reset() {
 	*x = VersionsReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1396,7 @@ func (x *VersionsReply) String() string {
 func (*VersionsReply) ProtoMessage() {}
 
 func (x *VersionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1409,7 @@ func (x *VersionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsReply.ProtoReflect.Descriptor instead.
 func (*VersionsReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionsReply) GetChanges() []*VersionsReply_Change {
@@ -1345,7 +1443,7 @@ type EditsRequest struct {
 
 func (x *EditsRequest) Reset() {
 	*x = EditsRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1455,7 @@ func (x *EditsRequest) String() string {
 func (*EditsRequest) ProtoMessage() {}
 
 func (x *EditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1468,7 @@ func (x *EditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsRequest.ProtoReflect.Descriptor instead.
 func (*EditsRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EditsRequest) GetTenant() string {
@@ -1433,7 +1531,7 @@ type EditsReply struct {
 
 func (x *EditsReply) Reset() {
 	*x = EditsReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1543,7 @@ func (x *EditsReply) String() string {
 func (*EditsReply) ProtoMessage() {}
 
 func (x *EditsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1556,7 @@ func (x *EditsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsReply.ProtoReflect.Descriptor instead.
 func (*EditsReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EditsReply) GetEdits() []byte {
@@ -1482,7 +1580,7 @@ type MessagesRequest struct {
 
 func (x *MessagesRequest) Reset() {
 	*x = MessagesRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1592,7 @@ func (x *MessagesRequest) String() string {
 func (*MessagesRequest) ProtoMessage() {}
 
 func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1605,7 @@ func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesRequest.ProtoReflect.Descriptor instead.
 func (*MessagesRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MessagesRequest) GetTenant() string {
@@ -1555,7 +1653,7 @@ type MessagesReply struct {
 
 func (x *MessagesReply) Reset() {
 	*x = MessagesReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1665,7 @@ func (x *MessagesReply) String() string {
 func (*MessagesReply) ProtoMessage() {}
 
 func (x *MessagesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1678,7 @@ func (x *MessagesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesReply.ProtoReflect.Descriptor instead.
 func (*MessagesReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MessagesReply) GetMessages() [][]byte {
@@ -1602,7 +1700,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1712,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1725,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReceiptRequest) GetTenant() string {
@@ -1662,7 +1760,7 @@ type ReceiptReply struct {
 
 func (x *ReceiptReply) Reset() {
 	*x = ReceiptReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1772,7 @@ func (x *ReceiptReply) String() string {
 func (*ReceiptReply) ProtoMessage() {}
 
 func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1785,7 @@ func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptReply.ProtoReflect.Descriptor instead.
 func (*ReceiptReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReceiptReply) GetEnd() *End {
@@ -1715,7 +1813,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1825,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1838,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EndedRequest) GetTenant() string {
@@ -1768,7 +1866,7 @@ type EndedReply struct {
 
 func (x *EndedReply) Reset() {
 	*x = EndedReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1878,7 @@ func (x *EndedReply) String() string {
 func (*EndedReply) ProtoMessage() {}
 
 func (x *EndedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1891,7 @@ func (x *EndedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedReply.ProtoReflect.Descriptor instead.
 func (*EndedReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EndedReply) GetRuns() []string {
@@ -1827,7 +1925,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1937,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1950,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -1907,7 +2005,7 @@ type HistoryReply struct {
 
 func (x *HistoryReply) Reset() {
 	*x = HistoryReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2017,7 @@ func (x *HistoryReply) String() string {
 func (*HistoryReply) ProtoMessage() {}
 
 func (x *HistoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2030,7 @@ func (x *HistoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
 func (*HistoryReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HistoryReply) GetEnds() []*End {
@@ -1962,7 +2060,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2072,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2085,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChunkRequest) GetTenant() string {
@@ -2032,7 +2130,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2142,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2155,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Piece) GetShard() uint32 {
@@ -2106,7 +2204,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2216,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2229,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StageRequest) GetTenant() string {
@@ -2157,7 +2255,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2267,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2280,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StageReply) GetIncarnation() uint64 {
@@ -2202,7 +2300,7 @@ type Pieces struct {
 
 func (x *Pieces) Reset() {
 	*x = Pieces{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2312,7 @@ func (x *Pieces) String() string {
 func (*Pieces) ProtoMessage() {}
 
 func (x *Pieces) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2325,7 @@ func (x *Pieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pieces.ProtoReflect.Descriptor instead.
 func (*Pieces) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Pieces) GetPieces() []*Piece {
@@ -2254,7 +2352,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2364,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2377,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardState) GetShard() uint32 {
@@ -2341,7 +2439,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2451,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2464,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoreState) GetFormat() uint32 {
@@ -2422,7 +2520,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2532,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2545,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CopyRequest) GetShard() uint32 {
@@ -2481,7 +2579,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2591,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2604,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CopyReply) GetState() *ShardState {
@@ -2565,7 +2663,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2675,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2688,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditRequest) GetShard() uint32 {
@@ -2631,7 +2729,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2741,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2754,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditReply) GetRows() []*AuditRow {
@@ -2693,7 +2791,7 @@ type AuditRow struct {
 
 func (x *AuditRow) Reset() {
 	*x = AuditRow{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2803,7 @@ func (x *AuditRow) String() string {
 func (*AuditRow) ProtoMessage() {}
 
 func (x *AuditRow) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2816,7 @@ func (x *AuditRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRow.ProtoReflect.Descriptor instead.
 func (*AuditRow) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuditRow) GetKind() AuditRow_Kind {
@@ -2780,7 +2878,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2890,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2903,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StateRequest) GetShard() uint32 {
@@ -2826,7 +2924,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2936,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2949,7 @@ func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsReply_Change.ProtoReflect.Descriptor instead.
 func (*VersionsReply_Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *VersionsReply_Change) GetEntry() *Entry {
@@ -2912,7 +3010,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04FILE\x10\x01\x12\r\n" +
 	"\tDIRECTORY\x10\x02\x12\t\n" +
 	"\x05VALUE\x10\x03\x12\v\n" +
-	"\aMAILBOX\x10\x04\"\xdb\x01\n" +
+	"\aMAILBOX\x10\x04\"\x80\x02\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
@@ -2920,9 +3018,15 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x14\n" +
 	"\x05known\x18\x05 \x03(\x04R\x05known\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\bR\acontent\x12!\n" +
-	"\fonly_current\x18\a \x01(\bR\vonlyCurrent\"'\n" +
+	"\fonly_current\x18\a \x01(\bR\vonlyCurrent\x12#\n" +
+	"\rchanges_after\x18\x14 \x03(\x04R\fchangesAfter\"b\n" +
 	"\vLookupReply\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xfc\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x129\n" +
+	"\achanges\x18\x14 \x01(\v2\x1f.branchyard.cluster.PathChangesR\achanges\"O\n" +
+	"\vPathChanges\x12\x18\n" +
+	"\athrough\x18\x01 \x03(\x04R\athrough\x12\x12\n" +
+	"\x04gaps\x18\x02 \x03(\rR\x04gaps\x12\x12\n" +
+	"\x04tags\x18\x03 \x03(\aR\x04tags\"\xa1\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2932,10 +3036,12 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04page\x18\x06 \x01(\fR\x04page\x12\x18\n" +
 	"\acontent\x18\a \x01(\bR\acontent\x12\x14\n" +
 	"\x05after\x18\b \x01(\tR\x05after\x12\x18\n" +
-	"\aremoved\x18\t \x01(\bR\aremoved\"]\n" +
+	"\aremoved\x18\t \x01(\bR\aremoved\x12#\n" +
+	"\rchanges_after\x18\x14 \x03(\x04R\fchangesAfter\"\x98\x01\n" +
 	"\tListReply\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.branchyard.cluster.EntryR\aentries\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x9d\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x129\n" +
+	"\achanges\x18\x14 \x01(\v2\x1f.branchyard.cluster.PathChangesR\achanges\"\x9d\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -3106,7 +3212,7 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
@@ -3118,72 +3224,75 @@ var file_branchyard_cluster_store_proto_goTypes = []any{
 	(*Entry)(nil),                // 7: branchyard.cluster.Entry
 	(*LookupRequest)(nil),        // 8: branchyard.cluster.LookupRequest
 	(*LookupReply)(nil),          // 9: branchyard.cluster.LookupReply
-	(*ListRequest)(nil),          // 10: branchyard.cluster.ListRequest
-	(*ListReply)(nil),            // 11: branchyard.cluster.ListReply
-	(*ScanRequest)(nil),          // 12: branchyard.cluster.ScanRequest
-	(*ScanReply)(nil),            // 13: branchyard.cluster.ScanReply
-	(*ReadRequest)(nil),          // 14: branchyard.cluster.ReadRequest
-	(*ReadReply)(nil),            // 15: branchyard.cluster.ReadReply
-	(*VersionsRequest)(nil),      // 16: branchyard.cluster.VersionsRequest
-	(*VersionsReply)(nil),        // 17: branchyard.cluster.VersionsReply
-	(*EditsRequest)(nil),         // 18: branchyard.cluster.EditsRequest
-	(*EditsReply)(nil),           // 19: branchyard.cluster.EditsReply
-	(*MessagesRequest)(nil),      // 20: branchyard.cluster.MessagesRequest
-	(*MessagesReply)(nil),        // 21: branchyard.cluster.MessagesReply
-	(*ReceiptRequest)(nil),       // 22: branchyard.cluster.ReceiptRequest
-	(*ReceiptReply)(nil),         // 23: branchyard.cluster.ReceiptReply
-	(*EndedRequest)(nil),         // 24: branchyard.cluster.EndedRequest
-	(*EndedReply)(nil),           // 25: branchyard.cluster.EndedReply
-	(*HistoryRequest)(nil),       // 26: branchyard.cluster.HistoryRequest
-	(*HistoryReply)(nil),         // 27: branchyard.cluster.HistoryReply
-	(*ChunkRequest)(nil),         // 28: branchyard.cluster.ChunkRequest
-	(*Piece)(nil),                // 29: branchyard.cluster.Piece
-	(*StageRequest)(nil),         // 30: branchyard.cluster.StageRequest
-	(*StageReply)(nil),           // 31: branchyard.cluster.StageReply
-	(*Pieces)(nil),               // 32: branchyard.cluster.Pieces
-	(*ShardState)(nil),           // 33: branchyard.cluster.ShardState
-	(*StoreState)(nil),           // 34: branchyard.cluster.StoreState
-	(*CopyRequest)(nil),          // 35: branchyard.cluster.CopyRequest
-	(*CopyReply)(nil),            // 36: branchyard.cluster.CopyReply
-	(*AuditRequest)(nil),         // 37: branchyard.cluster.AuditRequest
-	(*AuditReply)(nil),           // 38: branchyard.cluster.AuditReply
-	(*AuditRow)(nil),             // 39: branchyard.cluster.AuditRow
-	(*StateRequest)(nil),         // 40: branchyard.cluster.StateRequest
-	(*VersionsReply_Change)(nil), // 41: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 42: branchyard.cluster.Body
-	(*Search)(nil),               // 43: branchyard.cluster.Search
-	(*End)(nil),                  // 44: branchyard.cluster.End
-	(*Edit)(nil),                 // 45: branchyard.cluster.Edit
+	(*PathChanges)(nil),          // 10: branchyard.cluster.PathChanges
+	(*ListRequest)(nil),          // 11: branchyard.cluster.ListRequest
+	(*ListReply)(nil),            // 12: branchyard.cluster.ListReply
+	(*ScanRequest)(nil),          // 13: branchyard.cluster.ScanRequest
+	(*ScanReply)(nil),            // 14: branchyard.cluster.ScanReply
+	(*ReadRequest)(nil),          // 15: branchyard.cluster.ReadRequest
+	(*ReadReply)(nil),            // 16: branchyard.cluster.ReadReply
+	(*VersionsRequest)(nil),      // 17: branchyard.cluster.VersionsRequest
+	(*VersionsReply)(nil),        // 18: branchyard.cluster.VersionsReply
+	(*EditsRequest)(nil),         // 19: branchyard.cluster.EditsRequest
+	(*EditsReply)(nil),           // 20: branchyard.cluster.EditsReply
+	(*MessagesRequest)(nil),      // 21: branchyard.cluster.MessagesRequest
+	(*MessagesReply)(nil),        // 22: branchyard.cluster.MessagesReply
+	(*ReceiptRequest)(nil),       // 23: branchyard.cluster.ReceiptRequest
+	(*ReceiptReply)(nil),         // 24: branchyard.cluster.ReceiptReply
+	(*EndedRequest)(nil),         // 25: branchyard.cluster.EndedRequest
+	(*EndedReply)(nil),           // 26: branchyard.cluster.EndedReply
+	(*HistoryRequest)(nil),       // 27: branchyard.cluster.HistoryRequest
+	(*HistoryReply)(nil),         // 28: branchyard.cluster.HistoryReply
+	(*ChunkRequest)(nil),         // 29: branchyard.cluster.ChunkRequest
+	(*Piece)(nil),                // 30: branchyard.cluster.Piece
+	(*StageRequest)(nil),         // 31: branchyard.cluster.StageRequest
+	(*StageReply)(nil),           // 32: branchyard.cluster.StageReply
+	(*Pieces)(nil),               // 33: branchyard.cluster.Pieces
+	(*ShardState)(nil),           // 34: branchyard.cluster.ShardState
+	(*StoreState)(nil),           // 35: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 36: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 37: branchyard.cluster.CopyReply
+	(*AuditRequest)(nil),         // 38: branchyard.cluster.AuditRequest
+	(*AuditReply)(nil),           // 39: branchyard.cluster.AuditReply
+	(*AuditRow)(nil),             // 40: branchyard.cluster.AuditRow
+	(*StateRequest)(nil),         // 41: branchyard.cluster.StateRequest
+	(*VersionsReply_Change)(nil), // 42: branchyard.cluster.VersionsReply.Change
+	(*Body)(nil),                 // 43: branchyard.cluster.Body
+	(*Search)(nil),               // 44: branchyard.cluster.Search
+	(*End)(nil),                  // 45: branchyard.cluster.End
+	(*Edit)(nil),                 // 46: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
 	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	42, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	43, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
 	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
-	0,  // 5: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
-	7,  // 6: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
-	43, // 7: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
-	7,  // 8: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
-	42, // 9: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	41, // 10: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	44, // 11: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	44, // 12: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
-	29, // 13: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
-	29, // 14: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	33, // 15: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	33, // 16: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	29, // 17: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	39, // 18: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
-	3,  // 19: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
-	7,  // 20: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
-	7,  // 21: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	45, // 22: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 5: branchyard.cluster.LookupReply.changes:type_name -> branchyard.cluster.PathChanges
+	0,  // 6: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
+	7,  // 7: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
+	10, // 8: branchyard.cluster.ListReply.changes:type_name -> branchyard.cluster.PathChanges
+	44, // 9: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
+	7,  // 10: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
+	43, // 11: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	42, // 12: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	45, // 13: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	45, // 14: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	30, // 15: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
+	30, // 16: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
+	34, // 17: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	34, // 18: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	30, // 19: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	40, // 20: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	3,  // 21: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
+	7,  // 22: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
+	7,  // 23: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	46, // 24: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
@@ -3200,7 +3309,7 @@ func file_branchyard_cluster_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,10 @@ func (s *state) List(_ context.Context, dir string, _ bool) ([]*pb.Entry, error)
 	return slices.SortedFunc(maps.Values(byName), func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
+// Cached and CachedList act as a cold worker does.
+func (s *state) Cached(string, bool) *pb.Entry         { return nil }
+func (s *state) CachedList(string) ([]*pb.Entry, bool) { return nil, false }
+
 // Listed acts as if files of odd sizes were not cached, so that tests take both ways.
 func (s *state) Listed(_ string, listed *pb.Entry) *pb.Entry {
 	if listed.Size%2 == 1 {

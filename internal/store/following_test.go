@@ -1,0 +1,91 @@
+package store_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/check/storetest"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func follower(c *storetest.Cluster) *storeclient.Client {
+	client := storeclient.New(c.Peers, c.Config, 64<<20)
+	client.FollowChanges()
+	return client
+}
+
+// checkCached compares all that a cache says of one version with what the stores do.
+func checkCached(t *testing.T, c *storetest.Cluster, cached storeclient.Snapshot, paths []string) {
+	t.Helper()
+	stores := c.Client.At("tenant", cached.Version)
+	want, err := stores.Lookup(c.Context, paths, true)
+	ok(t, err)
+	for i, path := range paths {
+		if got := cached.Cached(path, false); got != nil && !got.EqualVT(want[i]) {
+			t.Fatalf("version %d: %q is cached as %v, and is %v", cached.Version, path, got, want[i])
+		}
+	}
+	for _, dir := range []string{"", "a", "b", "b/c", "in", "in/deep"} {
+		got, found := cached.CachedList(dir)
+		listing, err := stores.List(c.Context, dir, false)
+		ok(t, err)
+		if found && !slices.EqualFunc(got, listing, (*pb.Entry).EqualVT) {
+			t.Fatalf("version %d: the cache lists %v in %q, and the stores %v", cached.Version, got, dir, listing)
+		}
+	}
+}
+
+func TestACacheStaysTrueThroughCommitsImportsAndRestarts(t *testing.T) {
+	t.Parallel()
+	c, random := storetest.NewCluster(t, 1), rand.New(rand.NewPCG(1, 2))
+	client := follower(c)
+	paths := slices.Concat(storetest.Paths, storetest.ImportPaths, []string{"b", "in", "in/deep", "nowhere"})
+	for round := range 90 {
+		c.Grow(1)
+		if round%30 == 15 {
+			for store := range 3 {
+				c.AwaitShards(store, storetest.Shards)
+				c.Stop(store)
+				c.Start(store)
+			}
+		}
+		head := c.Log.Head()
+		versions := []uint64{head, head - min(head, random.Uint64N(6))}
+		for _, version := range versions {
+			for range 4 {
+				at, path := client.At("tenant", version), paths[random.IntN(len(paths))]
+				_, err := at.Lookup(c.Context, []string{path}, random.IntN(4) > 0)
+				ok(t, err)
+				_, err = at.List(c.Context, path, false)
+				ok(t, err)
+			}
+		}
+		for _, version := range versions {
+			checkCached(t, c, client.At("tenant", version), paths)
+		}
+	}
+}
+
+func TestOtherReadsKeepUnchangedPathsCached(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	client := follower(c)
+	c.Publish(c.Log.AddFile("kept", []byte("kept")))
+	c.Publish(c.Log.AddFile("changed", []byte("old")))
+	_, err := client.At("tenant", 2).Lookup(c.Context, []string{"kept", "changed", "missing"}, true)
+	ok(t, err)
+	c.Publish(c.Log.AddFile("changed", []byte("new")))
+	head := client.At("tenant", 3)
+	for head.Cached("kept", false) == nil {
+		_, err := head.Lookup(c.Context, []string{"other"}, true)
+		ok(t, err)
+	}
+	if head.Cached("missing", false) == nil || head.Cached("changed", false) != nil {
+		t.Error("the cache has dropped a missing path, or kept a changed one")
+	}
+	if old := client.At("tenant", 2); old.Cached("changed", false) == nil || old.Cached("changed", true) != nil {
+		t.Error("a changed file should be cached at its old version, but not as current")
+	}
+}
