@@ -23,7 +23,11 @@ func checkCached(t *testing.T, c *storetest.Cluster, cached storeclient.Snapshot
 	want, err := stores.Lookup(c.Context, paths, true)
 	ok(t, err)
 	for i, path := range paths {
-		if got := cached.Cached(path, false); got != nil && !got.EqualVT(want[i]) {
+		got := cached.Cached(path, false)
+		if got.GetKind() == pb.Entry_DIRECTORY && got.Version == 0 {
+			want[i] = &pb.Entry{Kind: want[i].Kind}
+		}
+		if got != nil && !got.EqualVT(want[i]) {
 			t.Fatalf("version %d: %q is cached as %v, and is %v", cached.Version, path, got, want[i])
 		}
 	}

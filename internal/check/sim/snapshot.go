@@ -102,6 +102,7 @@ func (r reader) List(ctx context.Context, dir string, content bool) ([]*pb.Entry
 	return r.list(ctx, storeapi.ShardOf(pb.Space_CONTEXT, dir, r.shards()), pb.Space_PATHS, dir, content)
 }
 
+func (reader) HasRange(*pb.Entry, int64, int) bool   { return false }
 func (reader) Cached(string, bool) *pb.Entry         { return nil }
 func (reader) CachedList(string) ([]*pb.Entry, bool) { return nil, false }
 

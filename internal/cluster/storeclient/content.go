@@ -176,6 +176,17 @@ func (s Snapshot) ReadRange(ctx context.Context, path string, file *pb.Entry, of
 	})
 }
 
+// HasRange reports whether the pages that ReadRange needs are cached. It says no for any file that has edits.
+func (s Snapshot) HasRange(file *pb.Entry, offset int64, length int) bool {
+	end := min(uint64(offset)+uint64(length), file.Size)
+	for number := uint64(offset) / storeapi.PageSize; number*storeapi.PageSize < end; number++ {
+		if s.client.blocks.get(block{string(file.Body.GetSha256()), number}) == nil {
+			return false
+		}
+	}
+	return file.Edits == 0
+}
+
 // WriteTo streams that file to w, and fails at the end if its hash is wrong.
 func (s Snapshot) WriteTo(ctx context.Context, path string, file *pb.Entry, w io.Writer) error {
 	if file.HasContent {

@@ -98,6 +98,10 @@ func (l *lookup) prepare(parts []*part) (*pb.LookupRequest, func(*pb.LookupReply
 			if l.space == pb.Space_PATHS {
 				l.client.files.keep(w.name, found, l.Version)
 			}
+			// A mount asks about one path at a time, and needs the directories above it too.
+			if l.space == pb.Space_PATHS && len(l.entries) == 1 && found.entry.Kind != pb.Entry_MISSING {
+				l.client.files.keepAncestors(w.name, l.Version)
+			}
 		}
 		for _, p := range parts {
 			for len(p.names) > 0 && l.entries[p.names[0].place] != nil {

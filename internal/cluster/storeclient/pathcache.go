@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/cache"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -131,7 +132,8 @@ func (c *pathCache) keep(path string, f *file, version uint64) {
 	if f.path == nil {
 		f.path = append(f.short[:0], path...)
 		f.from = version
-		if f.entry.Kind != pb.Entry_MISSING { // a store may have forgotten when a path was removed
+		// A store may have forgotten when a path was removed.
+		if f.entry.Kind != pb.Entry_MISSING && f.entry.Version != 0 {
 			f.from = f.entry.Version
 		}
 	}
@@ -154,6 +156,16 @@ func (c *pathCache) keep(path string, f *file, version uint64) {
 		f.open = min(c.recent[tag%uint32(len(c.recent))], c.cursors[f.shard].through) <= version
 	}
 	c.table.Put(uint64(tag), f, uint32(f.weight()))
+}
+
+// keepAncestors caches that there are directories above a path which exists. Their entries have no version.
+func (c *pathCache) keepAncestors(path string, version uint64) {
+	if c.recent == nil {
+		return
+	}
+	for dir := keys.Parent(path); dir != "" && c.entry(dir, version, false) == nil; dir = keys.Parent(dir) {
+		c.keep(dir, &file{entry: pb.Entry{Kind: pb.Entry_DIRECTORY}}, version)
+	}
 }
 
 // changesAfter returns the cursors for a request to carry, or nil if it need not.

@@ -78,6 +78,7 @@ func (s Snapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Ent
 }
 
 // Cached returns what Lookup would with content, or Current if onlyCurrent is set. It is nil if that takes a call.
+// A directory's entry may lack its version.
 func (s Snapshot) Cached(path string, onlyCurrent bool) *pb.Entry {
 	return s.client.files.entry(path, s.Version, onlyCurrent)
 }

@@ -18,7 +18,8 @@ const (
 
 // owing returns what the branch must have borrowed to hold more bytes besides what it holds.
 func (s *space) owing(more int64) int64 {
-	return (max(0, s.memory+s.drafts+s.retained+s.values+s.searches+max(0, s.names-freeNames)+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
+	held := s.memory + s.drafts + s.retained + s.values + s.searches + s.waiting + max(0, s.names-freeNames)
+	return (max(0, held+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
 }
 
 // afford borrows what it takes to hold more bytes, until the current call ends.
@@ -36,6 +37,13 @@ func (s *space) repay() {
 	spare := max(0, s.borrowed-s.owing(0))
 	s.share.Give(spare)
 	s.borrowed -= spare
+}
+
+// keepLoan keeps other calls from using or repaying what the current one has borrowed. It returns how much that is.
+func (s *space) keepLoan() int64 {
+	kept := max(0, s.borrowed-s.owing(0))
+	s.waiting += kept
+	return kept
 }
 
 // parsing starts work on some bytes of text, whose CPU time is charged when the result is called.

@@ -7,7 +7,8 @@
 // The invariant is that everything served so far is true at Version, and is proved by a recorded key.
 // That is what makes validation sound, and what lets the snapshot advance.
 //
-// One lock covers each whole call that serves anything, store reads included, so none sees the snapshot move under it.
+// One lock covers each call, so none sees the snapshot move under it. A call that only reads gives it up while it
+// waits for a store: see query.
 // The package starts no goroutine and reads no clock of its own.
 package branch
 
@@ -91,9 +92,12 @@ type Branch struct {
 	// checking is set on a branch that ForCheck made, and leftOut is what was scratch in the one before.
 	checking bool
 	leftOut  Ignored
-	program  func() string // names whoever makes the current call
 	mirror   atomic.Pointer[Mirror]
 	notices  []string // paths that the mirror is yet to hear of
+
+	caller
+	// disturbances counts the moves of the snapshot, and the calls other than queries.
+	disturbances uint64
 
 	view
 	overlay
@@ -180,7 +184,10 @@ func (b *Branch) refusal() error {
 }
 
 func (b *Branch) leave() {
-	b.program = nil
+	if !b.mayUnlock {
+		b.disturbances++
+	}
+	b.caller = caller{}
 	b.space.repay()
 	b.mu.Unlock()
 }

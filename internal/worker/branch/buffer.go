@@ -34,6 +34,7 @@ type space struct {
 	memory, drafts, retained, values int64
 	searches                         int64 // of their results
 	names                            int64 // of its entries
+	waiting                          int64 // that queries have afforded, and need once a store answers
 	borrowed                         int64 // from the share
 
 	spill  Spill

@@ -81,7 +81,7 @@ func (b *Branch) content(e *entry) ([]byte, error) {
 // ReadFile implements agent.Calls.
 func (b *Branch) ReadFile(path string) ([]byte, error) {
 	b.sync(path)
-	return call(b, nil, "read", path, func() ([]byte, error) {
+	return query(b, nil, "read", path, func() ([]byte, error) {
 		e, err := b.findTyped(path, strict)
 		if err != nil {
 			return nil, err
@@ -96,7 +96,7 @@ func (b *Branch) ReadFiles(paths []string) ([]agent.File, error) {
 	if len(paths) == 0 {
 		return nil, nil
 	}
-	return call(b, nil, "read the files from", paths[0], func() ([]agent.File, error) {
+	return query(b, nil, "read the files from", paths[0], func() ([]agent.File, error) {
 		for _, path := range paths {
 			if err := b.checkPath(path); err != nil {
 				return nil, err
@@ -129,7 +129,7 @@ func (b *Branch) ReadFiles(paths []string) ([]agent.File, error) {
 
 // Stat implements agent.Calls.
 func (b *Branch) Stat(path string) (agent.Info, error) {
-	return call(b, nil, "stat", path, func() (agent.Info, error) {
+	return query(b, nil, "stat", path, func() (agent.Info, error) {
 		e, err := b.findTyped(path, strict)
 		if err != nil {
 			return agent.Info{}, err
@@ -140,7 +140,7 @@ func (b *Branch) Stat(path string) (agent.Info, error) {
 
 // List implements agent.Calls.
 func (b *Branch) List(dir string) ([]agent.DirEntry, error) {
-	return call(b, nil, "list", dir, func() ([]agent.DirEntry, error) { return b.listTyped(dir) })
+	return query(b, nil, "list", dir, func() ([]agent.DirEntry, error) { return b.listTyped(dir) })
 }
 
 func (b *Branch) listTyped(dir string) ([]agent.DirEntry, error) {

@@ -148,16 +148,16 @@ func (b *Branch) CounterAdd(key string, amount int64) error {
 
 // CounterGet implements agent.Calls.
 func (b *Branch) CounterGet(key string) (string, error) {
-	return call(b, nil, "get counter", key, func() (string, error) {
+	return query(b, nil, "get counter", key, func() (string, error) {
 		if err := checkKey(key); err != nil {
 			return "", err
 		}
 		if err := b.read(keys.Counter(key), counterKind+key); err != nil {
 			return "", err
 		}
-		committed, err := b.snapshot.Counter(b.ctx, key)
+		committed, err := load(b, func(s Snapshot) (*big.Int, error) { return s.Counter(b.ctx, key) })
 		if err != nil {
-			return "", b.fail(err)
+			return "", err
 		}
 		value := new(big.Int).Set(committed)
 		for _, m := range b.data.byName[counterKind+key] {
@@ -176,34 +176,41 @@ func (b *Branch) checkContextKey(key string) error {
 
 // ContextGet implements agent.Calls.
 func (b *Branch) ContextGet(key string) (value []byte, found bool, err error) {
-	err = b.do(nil, "get context key", key, func() (err error) {
-		if err := b.checkContextKey(key); err != nil {
-			return err
+	got, err := query(b, nil, "get context key", key, func() (contextValue, error) { return b.getContext(key) })
+	return got.data, got.found, err
+}
+
+type contextValue struct {
+	data  []byte
+	found bool
+}
+
+func (b *Branch) getContext(key string) (value contextValue, err error) {
+	if err := b.checkContextKey(key); err != nil {
+		return value, err
+	}
+	name := contextKind + key
+	if own := b.data.byName[name]; len(own) > 0 {
+		return contextValue{own[0].Value, own[0].Op == pb.Mutation_PUT_CONTEXT}, nil
+	}
+	var current []*pb.Entry
+	if _, recorded := b.otherNames[keys.Context(key)]; !recorded {
+		if current, err = b.admitCurrent(pb.Space_CONTEXT, []string{key}, name); err != nil {
+			return value, err
 		}
-		if own := b.data.byName[contextKind+key]; len(own) > 0 {
-			value, found = own[0].Value, own[0].Op == pb.Mutation_PUT_CONTEXT
-			return nil
-		}
-		name := contextKind + key
-		var current []*pb.Entry
-		if _, recorded := b.otherNames[keys.Context(key)]; !recorded {
-			if current, err = b.admitCurrent(pb.Space_CONTEXT, []string{key}, name); current != nil {
-				b.record(keys.Context(key), name)
-			}
-		}
-		if err == nil {
-			err = b.read(keys.Context(key), name)
-		}
-		if err != nil {
-			return err
-		} else if current != nil {
-			value, found = current[0].Content, current[0].Kind == pb.Entry_VALUE
-			return nil
-		}
-		value, found, err = b.snapshot.ContextGet(b.ctx, key)
-		return b.stored(err)
+	}
+	if current != nil {
+		b.record(keys.Context(key), name)
+		delete(b.owed, name)
+		return contextValue{current[0].Content, current[0].Kind == pb.Entry_VALUE}, nil
+	}
+	if err := b.read(keys.Context(key), name); err != nil {
+		return value, err
+	}
+	return load(b, func(s Snapshot) (contextValue, error) {
+		data, found, err := s.ContextGet(b.ctx, key)
+		return contextValue{data, found}, err
 	})
-	return value, found, err
 }
 
 func (b *Branch) changeContext(verb string, m *pb.Mutation) error {

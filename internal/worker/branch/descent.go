@@ -16,11 +16,14 @@ type vouched struct {
 	at   time.Time
 }
 
-// PrefetchDescent is Prefetch for each path from dir down to target, which lies below it. It asks only about the
+// PrefetchDescent is Prefetch for each path from dir down to target, which is at or below it. It asks only about the
 // target, since whatever is above something that exists is a directory.
 func (f FS) PrefetchDescent(dir, target string) {
 	b := f.Branch
 	b.mu.Lock()
+	if !b.wouldAsk(target) {
+		target = dir
+	}
 	version, snapshot, asks, aged := b.version, b.snapshot, b.wouldAsk(target), b.shouldAdvance()
 	b.mu.Unlock()
 	if !asks {

@@ -171,12 +171,23 @@ func (b *Branch) fetch(paths []string, level reliance) error {
 	if err := b.checkRoom(); err != nil {
 		return err
 	}
+	before := b.readCount
 	found, err := b.admitAndLookup(unknown, b.raised(level))
 	if err != nil {
 		return err
 	}
+	// Another query may have read some of them meanwhile, or used up the quota.
 	for i, path := range unknown {
+		if e := b.paths[path]; e != nil && e.known() {
+			continue
+		}
+		if b.readCount != before {
+			if err := b.spend(1, path); err != nil {
+				return err
+			}
+		}
 		b.learn(path, found[i], level)
+		before = b.readCount
 	}
 	return nil
 }
@@ -206,7 +217,7 @@ func (b *Branch) lookup(paths []string) ([]*pb.Entry, error) {
 		version := b.version
 		found, err := b.ask(paths)
 		if err != nil || !b.guard.Reserving {
-			return found, b.stored(err)
+			return found, err
 		}
 		var wanted []keys.Key
 		for i, path := range paths {
@@ -254,9 +265,9 @@ func (b *Branch) find(path string, level reliance) (*entry, error) {
 	return e, err
 }
 
-// findFile is find for a path that must be a file or link.
-func (b *Branch) findFile(path string, level reliance) (*file, error) {
-	e, err := b.find(path, level)
+// findFile is the mount's find, for a path that must be a file or link.
+func (b *Branch) findFile(path string) (*file, error) {
+	e, err := b.find(path, excusable)
 	switch {
 	case err != nil:
 		return nil, err
@@ -292,6 +303,24 @@ func storedInfo(file *pb.Entry, mtimeNs int64) agent.Info {
 	return agent.Info{Mode: file.Mode, Size: int64(file.Size), MtimeNs: mtimeNs}
 }
 
+// readNames records a read of a directory's names, and gives its entry the listing.
+func (b *Branch) readNames(e *entry) error {
+	key, name := keys.Names(e.path), e.path+"/"
+	if err := b.admit(1, name, func() []keys.Key { return []keys.Key{key} }); err != nil {
+		return err
+	}
+	listing, err := b.askNames(e.path)
+	if err != nil || e.namesRead { // another query may have been first
+		return err
+	}
+	if err := b.spend(1, name); err != nil {
+		return err
+	}
+	e.listing, e.listedAt, e.namesRead = listing, b.version, true
+	b.count(key)
+	return nil
+}
+
 // names returns what is directly under a path, hidden names included, and records the read.
 func (b *Branch) names(dir string) ([]Entry, error) {
 	if err := b.checkRoom(); err != nil {
@@ -299,15 +328,9 @@ func (b *Branch) names(dir string) ([]Entry, error) {
 	}
 	e := b.entryAt(dir)
 	if !e.namesRead && !e.bare() {
-		if err := b.admit(1, dir+"/", func() []keys.Key { return []keys.Key{keys.Names(dir)} }); err != nil {
+		if err := b.readNames(e); err != nil {
 			return nil, err
 		}
-		listing, err := b.askNames(dir)
-		if err != nil {
-			return nil, b.fail(err)
-		}
-		e.listing, e.listedAt, e.namesRead = listing, b.version, true
-		b.count(keys.Names(dir))
 	}
 	delete(b.owed, dir+"/")
 

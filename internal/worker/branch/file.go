@@ -112,11 +112,9 @@ func (b *Branch) readOrigin(o origin, offset int64, length int) ([]byte, error) 
 	if length == 0 || o.stored.HasContent {
 		return o.stored.GetContent()[offset:][:length:length], nil
 	}
-	data, err := o.snapshot.ReadRange(b.ctx, o.path, o.stored, offset, length)
-	if err != nil {
-		return nil, b.fail(err)
-	}
-	return data, nil
+	return load(b, func(Snapshot) ([]byte, error) {
+		return o.snapshot.ReadRange(b.ctx, o.path, o.stored, offset, length)
+	})
 }
 
 // readAll returns content that never changes afterwards.

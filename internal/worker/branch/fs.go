@@ -23,7 +23,7 @@ type Entry struct {
 
 // Stat describes a path.
 func (f FS) Stat(path string) (agent.Info, error) {
-	return call(f.Branch, f.Program, "stat", path, func() (agent.Info, error) {
+	return query(f.Branch, f.Program, "stat", path, func() (agent.Info, error) {
 		e, err := f.Branch.find(path, excusable)
 		if err != nil {
 			return agent.Info{}, err
@@ -34,13 +34,13 @@ func (f FS) Stat(path string) (agent.Info, error) {
 
 // List returns a directory's entries, sorted by name. It reads only their names and types.
 func (f FS) List(dir string) ([]Entry, error) {
-	return call(f.Branch, f.Program, "list", dir, func() ([]Entry, error) { return f.Branch.list(dir) })
+	return query(f.Branch, f.Program, "list", dir, func() ([]Entry, error) { return f.Branch.list(dir) })
 }
 
 // withFile runs body on the file or link at a path.
 func (f FS) withFile(verb, path string, body func(*file) error) error {
 	return f.Branch.do(f.Program, verb, path, func() error {
-		found, err := f.Branch.findFile(path, excusable)
+		found, err := f.Branch.findFile(path)
 		if err != nil {
 			return err
 		}
@@ -49,12 +49,14 @@ func (f FS) withFile(verb, path string, body func(*file) error) error {
 }
 
 // ReadAt reads part of a file. A short count means the end of the file, and is not an error.
-func (f FS) ReadAt(path string, p []byte, offset int64) (n int, err error) {
-	err = f.withFile("read", path, func(found *file) (err error) {
-		n, err = f.Branch.readForAgent(found, p, offset)
-		return err
+func (f FS) ReadAt(path string, p []byte, offset int64) (int, error) {
+	return query(f.Branch, f.Program, "read", path, func() (int, error) {
+		found, err := f.Branch.findFile(path)
+		if err != nil {
+			return 0, err
+		}
+		return f.Branch.readForAgent(found, p, offset)
 	})
-	return n, err
 }
 
 // Restat is Stat for a file that is open, when no program has asked. It records the read, but leaves it owed.
@@ -62,7 +64,7 @@ func (f FS) Restat(path string) (agent.Info, error) {
 	b := f.Branch
 	return call(b, nil, "stat", path, func() (agent.Info, error) {
 		defer b.stillOwing(path)()
-		found, err := b.findFile(path, excusable)
+		found, err := b.findFile(path)
 		if err != nil {
 			return agent.Info{}, err
 		}
@@ -273,7 +275,7 @@ func (h *Handle) Stat() (agent.Info, error) {
 
 // ReadAt reads part of the file. A short count means its end.
 func (h *Handle) ReadAt(p []byte, offset int64) (int, error) {
-	return call(h.branch, nil, "read", h.path, func() (int, error) { return h.branch.readForAgent(h.file, p, offset) })
+	return query(h.branch, nil, "read", h.path, func() (int, error) { return h.branch.readForAgent(h.file, p, offset) })
 }
 
 // WriteAt writes all of p.

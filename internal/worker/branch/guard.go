@@ -122,8 +122,7 @@ func (b *Branch) admitCurrent(space pb.Space, names []string, name string) ([]*p
 			return found, nil
 		}
 	}
-	found, err := b.snapshot.Current(b.ctx, space, names)
-	return found, b.stored(err)
+	return load(b, func(s Snapshot) ([]*pb.Entry, error) { return s.Current(b.ctx, space, names) })
 }
 
 // reserve holds what must be held before the wanted keys are served.

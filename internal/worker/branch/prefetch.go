@@ -118,7 +118,7 @@ func (b *Branch) askNames(dir string) ([]*pb.Entry, error) {
 		if listing, cached := b.snapshot.CachedList(dir); cached {
 			return listing, nil
 		}
-		return b.snapshot.List(b.ctx, dir, false)
+		return load(b, func(s Snapshot) ([]*pb.Entry, error) { return s.List(b.ctx, dir, false) })
 	}
 	result := b.dirsAhead[at]
 	b.dirsAhead = slices.Delete(b.dirsAhead, at, at+1)
@@ -147,5 +147,33 @@ func (b *Branch) ask(paths []string) ([]*pb.Entry, error) {
 	if found := b.cached(paths, false); found != nil {
 		return found, nil
 	}
-	return b.snapshot.Lookup(b.ctx, paths, true)
+	return load(b, func(s Snapshot) ([]*pb.Entry, error) { return s.Lookup(b.ctx, paths, true) })
+}
+
+// ReadWouldAsk reports whether a ReadAt of a file that has been looked up would wait for the stores.
+func (f FS) ReadWouldAsk(path string, offset int64, length int) bool {
+	_, lacking := f.Branch.lacksRange(path, offset, length)
+	return lacking
+}
+
+// PrefetchRange brings part of such a file into the worker's cache.
+func (f FS) PrefetchRange(path string, offset int64, length int) {
+	if o, lacking := f.Branch.lacksRange(path, offset, length); lacking {
+		// Whoever needs the bytes will meet an error again.
+		_, _ = o.snapshot.ReadRange(f.Branch.ctx, o.path, o.stored, offset, length)
+	}
+}
+
+func (b *Branch) lacksRange(path string, offset int64, length int) (o origin, lacking bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch e := b.paths[path]; {
+	case b.failure != nil || e == nil || !e.isFile():
+	case e.file == nil:
+		o = b.originOf(e)
+	case e.file.draft == nil:
+		o = e.file.origin
+	}
+	inStores := o.stored.GetVersion() != 0 && !o.stored.HasContent // a check's files may come from another branch
+	return o, inStores && offset < o.size() && !b.snapshot.HasRange(o.stored, offset, length)
 }

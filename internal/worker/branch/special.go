@@ -34,7 +34,7 @@ func (f FS) Mknod(path string, mode uint32) (agent.Info, error) {
 func (f FS) Copy(from, to string) (agent.Info, error) {
 	b := f.Branch
 	return f.add("link", to, func(place *entry) (*entry, error) {
-		source, err := b.findFile(from, excusable)
+		source, err := b.findFile(from)
 		if err != nil {
 			return nil, err
 		}

@@ -17,6 +17,7 @@ type Snapshot interface {
 	Cached(path string, onlyCurrent bool) *pb.Entry
 	CachedList(dir string) ([]*pb.Entry, bool)
 	Listed(path string, listed *pb.Entry) *pb.Entry
+	HasRange(file *pb.Entry, offset int64, length int) bool
 	ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error)
 	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)
 	ContextGet(ctx context.Context, key string) ([]byte, bool, error)
@@ -36,6 +37,7 @@ type view struct {
 }
 
 func (b *Branch) moveTo(version uint64) {
+	b.disturbances++
 	b.view = view{version: version, snapshot: b.world.At(version)}
 }
 

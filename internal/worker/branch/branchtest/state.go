@@ -105,7 +105,8 @@ func (s *state) List(_ context.Context, dir string, _ bool) ([]*pb.Entry, error)
 	return slices.SortedFunc(maps.Values(byName), func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
-// Cached and CachedList act as a cold worker does.
+// HasRange, Cached and CachedList act as a cold worker does.
+func (s *state) HasRange(*pb.Entry, int64, int) bool   { return false }
 func (s *state) Cached(string, bool) *pb.Entry         { return nil }
 func (s *state) CachedList(string) ([]*pb.Entry, bool) { return nil, false }
 

@@ -1,16 +1,20 @@
 package mount_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -78,5 +82,29 @@ func TestProcessesWaitForTheStoresTogether(t *testing.T) {
 				t.Errorf("%s counts as read: %v", path, !want)
 			}
 		}
+	}
+}
+
+func TestOtherProcessesGoOnWhileOneWaitsForTheStores(t *testing.T) {
+	hosttest.NeedMount(t)
+	stall := branchtest.New(t, sample).Stall("lookup", "d/b")
+	b := branch.New(t.Context(), stall, branch.Options{Version: stall.Head()})
+	defer b.Close()
+	var calls atomic.Int32
+	var output bytes.Buffer
+	_, err := runner.Run(t.Context(), &sandbox.Command{
+		Argv: []string{"sh", "-c", `test -d d; cat d/b & branchyard typed; cat a; echo new >n; cat n
+			branchyard typed; wait`},
+		Env: []string{"GORACE=atexit_sleep_ms=0"}, Branch: b, Stdout: &output,
+		Socket: func(net.Conn) {
+			if calls.Add(1) == 1 {
+				<-stall.Begun
+			} else {
+				close(stall.Resume)
+			}
+		},
+	})
+	if err != nil || output.String() != "alpha\nnew\nbeta\n" {
+		t.Errorf("got %q and %v", &output, err)
 	}
 }

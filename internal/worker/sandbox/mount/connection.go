@@ -29,7 +29,7 @@ type buffers struct{ request, reply [messageBytes]byte }
 
 var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
-// connection answers the kernel's requests, one at a time. A branch serves one call at a time anyway.
+// connection answers the kernel's requests, one at a time. Those that need the stores wait apart: see batch.
 // An idle connection holds no thread and no buffer.
 type connection struct {
 	device   *os.File
@@ -47,7 +47,7 @@ type connection struct {
 	afterReply func()
 	// shortcut, if the last request set it, is offered the next one, and reports whether it has answered it.
 	shortcut func(device int, request []byte) bool
-	batch    batch
+	batches  batches
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
@@ -87,14 +87,22 @@ func (c *connection) between(change func()) { c.answerQueued(math.MaxInt, change
 // catchUp waits for those writes too, while programs still run and may never leave the queue empty.
 func (c *connection) catchUp() { c.answerQueued(mostWrites, func() {}) }
 
-func (c *connection) answerQueued(most int, change func()) {
+// lockAhead takes the lock as soon as the server has answered its current request.
+func (c *connection) lockAhead() {
 	c.wanted.Add(1)
 	c.answering.Lock()
-	defer c.answering.Unlock()
 	c.wanted.Add(-1)
+}
+
+func (c *connection) answerQueued(most int, change func()) {
+	c.lockAhead()
+	defer c.answering.Unlock()
 	c.poller = newBusyPoller(c.poller.charge, math.MaxInt)
 	more := func() bool { most--; return most >= 0 }
-	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device), more) }) // an ended connection has no requests
+	_ = c.raw.Control(func(device uintptr) { // an ended connection has no requests
+		c.answerAll(int(device), more)
+		c.finishAll(int(device))
+	})
 	c.poller, c.shortcut = newBusyPoller(c.poller.charge, startingRequests), nil
 	change()
 }
@@ -103,29 +111,29 @@ func (c *connection) answerQueued(most int, change func()) {
 func (c *connection) answerAll(device int, more func() bool) bool {
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
-	defer c.answerPostponed(device, b)
 	for more() {
 		switch size, errno := transfer(syscall.SYS_READ, device, b.request[:]); {
 		case errno == 0:
-			if c.answer(device, b, b.request[:size]); c.batch.overdue() {
-				c.answerPostponed(device, b)
+			c.answer(device, b, b.request[:size])
+			if c.batches.overdue() {
+				c.startFetch()
 			}
 			c.poller.answered()
 		case errno == syscall.EINTR, errno == syscall.ENOENT: // ENOENT is a withdrawn request
 		case errno != syscall.EAGAIN:
 			return true
-		case len(c.batch.requests) > 0:
-			c.answerPostponed(device, b)
-			c.poller.startOver()
+		case c.batches.filling != nil:
+			c.startFetch()
+			c.poller.stop()
+			return false
 		case !c.poller.stay():
 			return false
 		}
 	}
+	if c.batches.filling != nil {
+		c.startFetch()
+	}
 	return false
-}
-
-func (c *connection) answerPostponed(device int, b *buffers) {
-	c.batch.finish(func(request []byte) { c.answer(device, b, request) })
 }
 
 func (c *connection) answer(device int, b *buffers, request []byte) {
@@ -135,7 +143,7 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 		}
 	}
 	size, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{b.reply[:]})
-	if c.batch.take(request) {
+	if c.batches.take(request) {
 		return
 	}
 	if !status.Ok() {

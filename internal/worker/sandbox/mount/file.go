@@ -50,10 +50,13 @@ func (m *Mount) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.
 
 // Read reads part of a file.
 func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	m.window.sawRead()
-	m.reads.Add(1)
 	var count int
 	status := m.dispatch(&in.InHeader, func(r request) error {
+		if err := m.awaitRange(r, int64(in.Offset), int(in.Size)); err != nil {
+			return err
+		}
+		m.window.sawRead()
+		m.reads.Add(1)
 		file, err := m.content(r)
 		if err == nil {
 			count, err = file.ReadAt(buffer[:in.Size], int64(in.Offset))

@@ -35,7 +35,6 @@ type Mount struct {
 	kernel *connection
 	nodes  *tree
 
-	needs  needs
 	window readaheadWindow
 	// nextInOrder is the placeholder that a listing has after the last name that was looked up.
 	nextInOrder *node

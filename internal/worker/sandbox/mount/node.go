@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -42,6 +43,11 @@ type node struct {
 	pushBytes              int // the size of a push that is planned
 	// A directory is expected once a walk may come to it next, and prefetched once it has been fetched for that.
 	expected, prefetched bool
+	// A file's latest reads have been in order from readStart to readEnd.
+	readStart, readEnd int64
+
+	// fetching is held while a part of the file is fetched, so that the kernel's next read does not fetch it too.
+	fetching sync.Mutex
 
 	// handle keeps a removed file's content for as long as a process may have it open.
 	handle *branch.Handle

@@ -46,12 +46,8 @@ func (p *busyPoller) answered() {
 	}
 }
 
-// startOver follows a wait for something other than a request.
-func (p *busyPoller) startOver() {
-	if !p.since.IsZero() {
-		p.since = time.Now()
-	}
-}
+// stop leaves the processor to a fetch, without counting that against polling.
+func (p *busyPoller) stop() { p.since = time.Time{} }
 
 // stay is called when no request is queued, and reports whether to ask again.
 func (p *busyPoller) stay() bool {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,7 +70,8 @@ func TestAPreloadedFileFollowsTheSnapshot(t *testing.T) {
 		if err := rival.WriteFile("d/5", bytes.Repeat([]byte("y"), size)); err != nil {
 			t.Fatal(err)
 		}
-		b := branch.New(t.Context(), raced{w, func() { w.Commit(rival); w.Pass(time.Second) }}, branch.Options{Version: w.Head(), Guard: branch.Guard{Judge: w}})
+		world := raced{w, sync.OnceFunc(func() { w.Commit(rival); w.Pass(time.Second) })}
+		b := branch.New(t.Context(), world, branch.Options{Version: w.Head(), Guard: branch.Guard{Judge: w}})
 		if got := run(t, b, walk+`test ! -e race; tr -d y <d/5; wc -c <d/5`); got != fmt.Sprint(size) {
 			t.Errorf("with %d bytes it saw %.40q", size, got)
 		}
