@@ -9,20 +9,26 @@ import (
 // span is the time from one moment up to another.
 type span struct{ from, to time.Duration }
 
+// An outage ends with the recovery. Its fault was in force at least until held.
+type outage struct {
+	span
+	held time.Duration
+}
+
 // outages are the times for which the clocks of one tenant's runs stand still, in order of their starts.
-type outages []span
+type outages []outage
 
 func outagesOf(faults []Fault, tenant string) (all outages) {
 	for _, f := range faults {
 		switch {
 		case len(f.Tenants) > 0 && !slices.Contains(f.Tenants, tenant):
 		case f.Kind == LeaderLost:
-			all = append(all, span{f.From, f.From + recovery})
+			all = append(all, outage{span: span{f.From, f.From + recovery}})
 		case f.Kind == NoMajority:
-			all = append(all, span{f.From, max(f.From, f.To) + recovery})
+			all = append(all, outage{span{f.From, max(f.From, f.To) + recovery}, f.HeldUntil})
 		}
 	}
-	slices.SortFunc(all, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	slices.SortFunc(all, func(a, b outage) int { return cmp.Compare(a.from, b.from) })
 	return all
 }
 
@@ -34,6 +40,20 @@ func (all outages) after(at, wait time.Duration) time.Duration {
 		}
 	}
 	return at + wait
+}
+
+// spared reports whether a run met outages, and landed while each was still in force.
+func (all outages) spared(r *Run) (spared bool) {
+	for _, o := range all {
+		if r.Ended < o.from || r.Arrived >= o.to {
+			continue
+		}
+		if r.Outcome != Landed || r.Arrived < o.from || r.Ended >= o.held {
+			return false
+		}
+		spared = true
+	}
+	return spared
 }
 
 // mark sets each tick whose middle is in an outage.

@@ -9,7 +9,9 @@ import (
 
 // Allowed is what the judge of shares needs to know of a blow.
 type Allowed struct {
-	Mended time.Time `json:"mended,omitzero"`
+	// Mending is when its mending began, and Mended when that was done.
+	Mending time.Time `json:"mending,omitzero"`
+	Mended  time.Time `json:"mended,omitzero"`
 	// LeaderLost has the times at which it took the leader away.
 	LeaderLost []time.Time `json:"leader_lost,omitempty"`
 	Slows      bool        `json:"slows,omitempty"`
@@ -31,6 +33,7 @@ func (b *Blow) Allowances(start time.Time, commits iter.Seq[time.Time]) (faults 
 			}
 		}
 		add(fairness.NoMajority, b.Struck, over)
+		faults[0].HeldUntil = max(b.Mending.Sub(start), 0)
 	}
 	for _, at := range b.LeaderLost {
 		add(fairness.LeaderLost, at, at)

@@ -107,6 +107,7 @@ func workersIn(nodes []string) []string {
 
 // Mend ends a failure.
 func (in *Injector) Mend(blow *Blow) (err error) {
+	blow.Mending = time.Now()
 	if blow.mend != nil {
 		err = blow.mend()
 	}

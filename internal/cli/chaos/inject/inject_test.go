@@ -2,6 +2,7 @@ package inject
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -9,8 +10,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 // shelf is a bed with a leader and six workers, which only keeps their files.
@@ -50,17 +49,24 @@ func TestOnlyWhatThePromiseAllowsForIsToldToTheJudge(t *testing.T) {
 	}
 
 	at := func(second int64) time.Time { return time.Unix(second, 0) }
-	outage := &Blow{Outage: true, Struck: at(10), Allowed: Allowed{Mended: at(15)}, Settled: at(30)}
-	if got := fmt.Sprint(outage.Allowances(at(0), slices.Values([]time.Time{at(10), at(19), at(17)}))); got != "[{majority 10s 17s []}]" {
+	outage := &Blow{Outage: true, Struck: at(10), Allowed: Allowed{Mending: at(14), Mended: at(15)}, Settled: at(30)}
+	if got := fmt.Sprint(outage.Allowances(at(0), slices.Values([]time.Time{at(10), at(19), at(17)}))); got != "[{majority 10s 17s [] 14s}]" {
 		t.Errorf("an outage gave %s", got)
 	}
 }
 
-func TestKnownAnOutageOfSomeShardsExcusesEveryTenant(t *testing.T) {
-	start := time.Unix(0, 0)
-	blow := &Blow{Nodes: []string{"store-1", "store-2"}, Outage: true, Struck: start, Allowed: Allowed{Mended: start.Add(time.Minute)}, Settled: start.Add(time.Hour)}
-	excused := blow.Allowances(start, slices.Values([]time.Time{start.Add(time.Second), start.Add(2 * time.Minute)}))
-	known.Issue(t, len(excused) == 0 || len(excused[0].Tenants) > 0, "commits went on, and the judge is told", excused)
+func TestAnOutageIsHeldOnlyUntilItsMendingBegins(t *testing.T) {
+	in, blow, start := &Injector{Bed: shelf{}}, &Blow{Nodes: []string{"store-1", "store-2"}, Outage: true}, time.Now()
+	var mending time.Duration
+	mend := func() error { mending = time.Since(start); return nil }
+	action := Action{Inject: func(*Injector, *Blow) (func() error, error) { return mend, nil }}
+	if err := errors.Join(in.Strike(blow, action), in.Mend(blow)); err != nil {
+		t.Fatal(err)
+	}
+	outage := blow.Allowances(start, slices.Values([]time.Time{}))[0]
+	if outage.HeldUntil < outage.From || outage.HeldUntil > mending {
+		t.Errorf("mending began by %v, and the judge is told %+v", mending, outage)
+	}
 }
 
 func TestHarmChangesFiles(t *testing.T) {
