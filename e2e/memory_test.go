@@ -137,6 +137,20 @@ func TestRunsThatDoNotFitInMemoryWaitTheirTurn(t *testing.T) {
 	}
 }
 
+func TestReceiversThatFillAWorkerDoNotKeepOutTheirSender(t *testing.T) {
+	needCgroups(t)
+	needTrueSizes(t)
+	c := up(t, oneOfEach...)
+	c.confineWorker(1024)
+	const receive = "branchyard message receive jobs --wait 10m"
+	c.ok("run", "--detach", "--id", "receiver", "--", "sh", "-ec", "head -c 660M /dev/zero >/tmp/held; sleep 2; echo held; "+receive)
+	eventually(t, "the receiver holds its memory", func() bool { return strings.Contains(c.try("logs", "receiver").stdout, "held") })
+	c.ok("run", "--detach", "--id", "sender", "--", "branchyard", "message", "send", "jobs", "go")
+	eventually(t, "the receiver has ended", func() bool { return !c.isLive("receiver") })
+	c.ok("receipt", "--wait", "receiver")
+	ended(t, c.receipt("receiver"), api.Committed, "")
+}
+
 // A login session's cgroup is not delegated, and holds a shell. Under version 2 no worker can make groups in it.
 func TestAClusterStartedFromALoginSessionHasCgroups(t *testing.T) {
 	scope := []string{"--scope", "--quiet", "--collect", "--no-ask-password"}

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/disk"
@@ -64,6 +67,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	w.admission.Offer(&admission.Offer{
 		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Restart: request.Restart,
 		Background: request.Background, Bytes: request.SizeVT(),
+		Command: xxhash.Sum64String(strings.Join(request.Spec.GetCommand(), "\x00")),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {
 				w.queue.remove(queued)

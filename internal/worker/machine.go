@@ -46,6 +46,7 @@ func (m machine) Enter(ctx context.Context, urgent bool) (func(), error) {
 
 func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit, error) {
 	server := &agentserver.Server{Branch: c.Socket, Memory: m.host.Memory.For(c.Tenant.Name)}
+	server.Receiving = m.run.admission.Receiving
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
 		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(goruntime.Socket(connection)) },

@@ -161,7 +161,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A retry could not be found by its id](retry-not-found.md) | queue | fixed |
 | [`null` in a campaign's line became an empty string](null-in-a-line.md) | queue | fixed |
 | [A queued run waits for minutes](queued-run-waits-for-minutes.md) | load | fixed |
-| [The judge of shares is more lenient than the promise](judge-is-lenient.md) | load | open |
+| [The judge of shares is more lenient than the promise](judge-is-lenient.md) | load | fixed |
+| [Receivers that filled the memory kept out their sender](receivers-keep-out-their-sender.md) | shares | fixed |
 | [The audit excused too much](audit-excuses-too-much.md) | load | fixed |
 | [Some tenants get less than their share](short-shares.md) | load | open |
 | [The manual's repair command dropped a dependency](repair-example-drops-dependency.md) | lockfiles | fixed |

@@ -41,7 +41,7 @@ func (m *model) offerAs(offer Offer, count int, cost time.Duration) {
 	for range count {
 		run := &modelRun{tenant: tenant, cost: cost, offered: m.ticks}
 		m.Offer(&Offer{
-			Tenant: tenant, Sandbox: offer.Sandbox, Detach: offer.Detach, Background: offer.Background,
+			Tenant: tenant, Sandbox: offer.Sandbox, Detach: offer.Detach, Background: offer.Background, Command: offer.Command,
 			Refuse: func(*pb.Refusal) { m.refused[tenant]++ },
 			Start: func(ticket *Ticket) {
 				run.ticket, run.started, m.queue = ticket, m.ticks, append(m.queue, run)

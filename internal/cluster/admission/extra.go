@@ -39,7 +39,11 @@ func (c *Controller) startExtra(q *queue) {
 		return
 	}
 	newest := q.extras.untried && !youngest.extra.overtook && (len(q.attempts) == 0 || !q.attempts[0].urgent)
-	if !c.hasMemory(q) {
+	switch {
+	case c.hasMemory(q):
+	case c.newestMayBeTheSender(q):
+		newest = true
+	default:
 		fits, last := c.fitsBesideSleepers(q)
 		// A backlog must not use up the last of the memory, or the run that it waits for would find none.
 		if !fits || last && !q.extras.untried {

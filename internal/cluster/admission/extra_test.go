@@ -113,6 +113,27 @@ func TestABacklogOfSleepersLeavesMemoryForTheRunThatTheyWaitFor(t *testing.T) {
 	}
 }
 
+func TestReceiversThatNearlyFillTheMemoryLetOnlyAnotherCommandIn(t *testing.T) {
+	for _, c := range []struct {
+		percent          int64
+		command          uint64
+		receive, crosses bool
+	}{{13, 1, true, true}, {17, 1, true, true}, {29, 1, true, true}, {13, 0, true, false}, {13, 1, false, false}} {
+		m, sizes := computingModel(), map[string]int64{"agents": workerBytes * c.percent / 100}
+		m.SetFreeMemory(workerBytes)
+		m.offerAs(Offer{Tenant: "agents", Sandbox: true, Command: c.command}, 10, 0)
+		m.pass(8*time.Second, sizes)
+		for _, run := range m.queue {
+			if c.receive {
+				run.ticket.Receiving()
+			}
+		}
+		if wait := m.waitOfShort("agents", 1, sizes); (wait <= 3*time.Second) != c.crosses {
+			t.Errorf("%+v: it waited %v", c, wait)
+		}
+	}
+}
+
 func TestExtraTurnsDoNotFillTheMemory(t *testing.T) {
 	for percent := int64(1); percent <= 18; percent++ {
 		m, sizes := computingModel(), map[string]int64{"agents": workerBytes * percent / 100}

@@ -9,8 +9,10 @@ import "math"
 // A wrong estimate ends in an eviction: see package cgroup.
 
 const (
-	// Claims may come to these parts of the memory: anyone's, and those of tenants below their parts. Evictions begin at 8/9.
+	// Claims may come to these parts of the memory: anyone's, and those of tenants below their parts.
 	memoryCapacity, memoryLimit = 0.7, 0.85
+	// evictionPart is where package cgroup begins to evict.
+	evictionPart = 8.0 / 9
 	// What ended runs needed is forgotten over this many ticks, in case later ones are smaller and do not end.
 	memoryTicks = 1200
 	// A burst may be unlike the runs before it. So until they stop growing, runs claim at least unknownBytes,
@@ -135,6 +137,23 @@ func (c *Controller) fitsBesideSleepers(q *queue) (fits, last bool) {
 	next := max(min(c.expectedBytes(q.line), (memoryLimit-memoryCapacity)*total), m.usual)
 	taken := c.memory.claimed - m.claimed + max(m.all.bytes, float64(q.placed)*m.usual)
 	return taken+next <= memoryLimit*total, taken > memoryCapacity*total
+}
+
+// newestMayBeTheSender reports whether all of a tenant's runs wait for messages, and its newest arrival has another
+// command than any of them. Their sizes then say nothing of its own, and to wait for their memory might never end.
+// It is taken to be as large as the runs that have ended, so an eviction is not soon repeated.
+func (c *Controller) newestMayBeTheSender(q *queue) bool {
+	m := &q.line.memory
+	if !q.extras.untried || c.memory.claimed-m.claimed+m.all.bytes+m.usual > evictionPart*c.memory.total {
+		return false
+	}
+	command := q.newestCommand()
+	for e := q.running.Front(); e != nil; e = e.Next() {
+		if t := e.Value.(*Ticket); t.receiving == 0 || t.command == command {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Controller) memoryPart(l *line) float64 {

@@ -43,6 +43,8 @@ type Server struct {
 	Branch Branch
 	// Memory is charged for each large request while it is read and answered, and for each large reply until it is sent.
 	Memory memorypool.Share
+	// Receiving, unless nil, is called as a call begins to wait for a message, and done as it stops.
+	Receiving func() (done func())
 	// One large request or reply is in memory at a time, however many connections there are.
 	large sync.Mutex
 }

@@ -25,6 +25,9 @@ func (s *Server) receiveWait(arguments fields, connection io.Writer, meter *mete
 	// No attempt outlives the longest time limit.
 	patience := time.Duration(min(milliseconds, uint64(limits.MaxTimeout.Milliseconds()))) * time.Millisecond
 	mailbox := string(arguments[0])
+	if s.Receiving != nil {
+		defer s.Receiving()()
+	}
 	for pause := range sleep.Polls(patience) {
 		meter.lock()
 		if message, found, err := s.Branch.Poll(mailbox); found || err != nil {
