@@ -143,7 +143,7 @@ func TestReceiversThatFillAWorkerDoNotKeepOutTheirSender(t *testing.T) {
 	c := up(t, oneOfEach...)
 	c.confineWorker(1024)
 	const receive = "branchyard message receive jobs --wait 10m"
-	c.ok("run", "--detach", "--id", "receiver", "--", "sh", "-ec", "head -c 660M /dev/zero >/tmp/held; sleep 2; echo held; "+receive)
+	c.ok("run", "--detach", "--id", "receiver", "--", "sh", "-ec", "head -c 660M /dev/zero >/dev/shm/held; sleep 2; echo held; "+receive)
 	eventually(t, "the receiver holds its memory", func() bool { return strings.Contains(c.try("logs", "receiver").stdout, "held") })
 	c.ok("run", "--detach", "--id", "sender", "--", "branchyard", "message", "send", "jobs", "go")
 	eventually(t, "the receiver has ended", func() bool { return !c.isLive("receiver") })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/meter"
@@ -62,14 +63,14 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		}
 		command.Proxy = allowed.Serve
 	}
-	samples := &sampler{admission: m.run.admission}
-	command.Started = samples.start
+	samples := &admission.Sampler{Ticket: m.run.admission, AfterFunc: clock{}.AfterFunc}
+	command.Started = func(probe sandbox.Probe) { samples.Start(probe) }
 	run := m.runner.Run
 	if c.Open != nil {
 		run = m.run.open.Supervising(c.Open, run)
 	}
 	result, err := run(ctx, command)
-	samples.end()
+	samples.End()
 	m.run.admission.Charge(meter.SandboxCost)
 	m.run.admission.Computed(result.CPU)
 	if errors.Is(err, sandbox.ErrCannotStart) {

@@ -38,6 +38,7 @@ func (w *worker) shareMemory(ctx context.Context) {
 		}
 		if failed = err != nil; !failed {
 			w.admission.SetFreeMemory(groups.FreeBytes())
+			w.admission.SetScarce(groups.Scarce())
 		}
 	}
 }

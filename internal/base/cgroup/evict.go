@@ -87,6 +87,9 @@ func (t *Tree) ShareMemory(heapBytes int64, claim func(tenant string) Claim) (re
 // FreeBytes returns how much more memory sandboxes could have taken when ShareMemory last looked.
 func (t *Tree) FreeBytes() int64 { return t.freeBytes.Load() }
 
+// Scarce reports whether ShareMemory last had to tell tenants apart. Only its goroutine may ask.
+func (t *Tree) Scarce() bool { return t.limited }
+
 func (t *Tree) holders(claim func(string) Claim) (holders []*holder) {
 	t.mu.Lock()
 	for _, tenant := range t.tenants {

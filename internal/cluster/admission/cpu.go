@@ -28,6 +28,7 @@ type cpuAccount struct {
 	tag     float64
 	used    time.Duration // by its agents
 	charged int64         // the part of its work that the tag has
+	cores   float64       // that its agents have lately kept busy
 	refund  float64
 	weight  float64 // the kernel's
 }
@@ -53,8 +54,10 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.busyCores = 0
 	for i, l := range lines {
 		c.chargeCPU(l, totals[i])
+		c.busyCores += l.cpu.cores
 	}
 	c.advanceCPUTime(lines)
 	for _, l := range lines {
@@ -67,7 +70,9 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 
 func (c *Controller) chargeCPU(l *line, total time.Duration) {
 	a := &l.cpu
-	work := l.work.Add(int64(max(total-a.used, 0)))
+	used := max(total-a.used, 0)
+	a.cores += gain * (float64(used)/float64(TickInterval) - a.cores)
+	work := l.work.Add(int64(used))
 	cost := float64(work - a.charged)
 	if l.flows[commits].tag < c.gates[commits].now {
 		cost *= discount

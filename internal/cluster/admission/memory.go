@@ -24,6 +24,7 @@ type memory struct {
 	// total is what runs hold and could take. It is zero until it has been measured.
 	total   float64
 	claimed float64
+	scarce  bool
 }
 
 // A memoryAccount is about one tenant's sandboxes.
@@ -65,16 +66,27 @@ func (c *Controller) SetFreeMemory(bytes int64) {
 	}
 }
 
-// Holds says how much memory the run's sandbox has now, and whether it seems to have stopped growing.
-func (t *Ticket) Holds(bytes int64, grown bool) {
-	c, f := t.controller, &t.footprint
+// SetScarce says whether sandboxes hold enough of the memory for each to be worth measuring.
+func (c *Controller) SetScarce(scarce bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.memory.scarce = scarce
+}
+
+// Holds says how much memory the run's sandbox has now, and whether it seems to have stopped growing.
+func (t *Ticket) Holds(bytes int64, grown bool) {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	t.hold(float64(bytes), grown)
+}
+
+func (t *Ticket) hold(bytes float64, grown bool) {
+	c, f := t.controller, &t.footprint
 	if !t.hasPlace || t.queue.kind != sandboxes {
 		return
 	}
 	t.line.memory.add(*f, -1)
-	*f = footprint{measured: true, grown: f.grown || grown, bytes: float64(bytes), peak: max(f.peak, float64(bytes))}
+	*f = footprint{measured: true, grown: f.grown || grown, bytes: bytes, peak: max(f.peak, bytes)}
 	t.line.memory.add(*f, 1)
 	c.updateClaim(t.line)
 }

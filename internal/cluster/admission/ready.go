@@ -23,6 +23,7 @@ type ready struct {
 	computing int       // threads
 	calling   int       // runs that wait for the cluster
 	running   list.List // the tickets that have places, oldest first
+	suspended bool      // some of those may not be sampled
 	// sleep is the ticks by which its usual run sleeps longer than it computes, and tokens its starts if that is long.
 	sleep, tokens float64
 	ends          rate
