@@ -58,8 +58,9 @@ func TestOnlyWhatThePromiseAllowsForIsToldToTheJudge(t *testing.T) {
 func TestAnOutageIsHeldOnlyUntilItsMendingBegins(t *testing.T) {
 	in, blow, start := &Injector{Bed: shelf{}}, &Blow{Nodes: []string{"store-1", "store-2"}, Outage: true}, time.Now()
 	var mending time.Duration
-	mend := func() error { mending = time.Since(start); return nil }
-	action := Action{Inject: func(*Injector, *Blow) (func() error, error) { return mend, nil }}
+	action := Action{Inject: func(*Injector, *Blow) (func() error, error) {
+		return func() error { mending = time.Since(start); return nil }, nil
+	}}
 	if err := errors.Join(in.Strike(blow, action), in.Mend(blow)); err != nil {
 		t.Fatal(err)
 	}
