@@ -97,6 +97,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [edits-are-splices](edits-are-splices.md) | How is an edit logged and rebased? |
 | [lockfile-integrity](lockfile-integrity.md) | How much of a lockfile may merge? |
 | [what-a-lockfile-cannot-tell](what-a-lockfile-cannot-tell.md) | Which merges did the real tools refuse, and what now conflicts? |
+| [bun-and-catalogs](bun-and-catalogs.md) | What did Bun, pnpm and Gradle say of merges of their files? |
 | [ambiguous-diffs](ambiguous-diffs.md) | What if a change has more than one diff? |
 | [projects-and-large-reverts](projects-and-large-reverts.md) | How are a manifest and its lockfile judged without a tool's reads, and how does a large revert land? |
 | [git-import-as-a-merge](git-import-as-a-merge.md) | How do pull requests land in any order? |

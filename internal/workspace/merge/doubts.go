@@ -58,6 +58,9 @@ func (c *comparison) addDoubts(before, after *graph) {
 	if c.before.root.Features {
 		c.doubtFeatures(before, after)
 	}
+	if c.before.root.Rehoists {
+		c.doubtHoisting(before, after)
+	}
 	if c.before.root.Extras {
 		c.doubtExtras(before, after)
 	}

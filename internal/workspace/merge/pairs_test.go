@@ -44,6 +44,9 @@ const (
 	pnpm        = "pnpm --lockfile-only "
 	yarn        = "yarn --no-progress --non-interactive --registry $REGISTRY "
 	berry       = "yarn-berry "
+	bunFlags    = " --lockfile-only"
+	catalog     = "gradle/libs.versions.toml"
+	catalogAdds = `add() { sed -i "/^\[$1/a $2" ` + catalog + "; }; "
 	composer    = "composer --no-interaction --no-plugins "
 	gemAdds     = `echo "gem '$p', '$v'" >>Gemfile; sort -ro Gemfile Gemfile; bundle lock`
 	cargoLocks  = "; cargo metadata --format-version 1"
@@ -78,6 +81,39 @@ var packageManagers = map[string]packageManager{
 			pnpm + "add -w $p@$v", pnpm + "add -wD $p@$v", pnpm + "add -wO $p@$v", pnpm + "remove $d", pnpm + "remove $d", pnpm + "add -wP $d",
 			pnpm + "add -w $d@$v", pnpm + "update -r $p", pnpm + "-F lib add $p@$v", pnpm + "-F web add lib@workspace:^1",
 			"npm pkg set pnpm.overrides.$p=$v; " + pnpm + "install --no-frozen-lockfile",
+		},
+	},
+	"pnpm-catalog": {
+		serve:  universe.serveNpm,
+		setUp:  nodeProject + `printf '# Ours.\npackages: ["ws/*"]\ncleanupUnusedCatalogs: true\n' >pnpm-workspace.yaml; ` + pnpm + "install",
+		verify: pnpm + "install --frozen-lockfile; " + pnpm + "install --resolution-only",
+		operations: []string{
+			pnpm + "add -w --save-catalog $p@$v", pnpm + "add -wD --save-catalog $p@$v", pnpm + "remove $d",
+			pnpm + "add -w --save-catalog $p@$v", pnpm + "-F lib add --save-catalog-name next $p@$v",
+			pnpm + "-F web add $d@catalog:",
+			`sed -i "s/ $d: .*/ $d: $v/" pnpm-workspace.yaml; ` + pnpm + "install --no-frozen-lockfile",
+		},
+	},
+	"bun": {
+		serve: universe.serveNpm, setUp: nodeProject + "bun install" + bunFlags,
+		verify: "bun install --frozen-lockfile --dry-run; bun install" + bunFlags,
+		operations: []string{
+			"bun add $p@$v" + bunFlags, "bun add -d $p@^$v" + bunFlags, "bun add --optional $p@$v" + bunFlags,
+			"bun remove $d" + bunFlags, "bun remove $d" + bunFlags, "bun add $d@$v" + bunFlags, "bun update $d" + bunFlags,
+			"bun add --cwd ws/lib $p@$v" + bunFlags, "bun add --cwd ws/web lib@workspace:^1" + bunFlags,
+			"npm pkg set overrides.$p=$v; bun install" + bunFlags,
+		},
+	},
+	"gradle": {
+		serve:  func(_ universe, _ *testing.T, dir string) []string { return []string{"GRADLE_USER_HOME=" + dir} },
+		setUp:  `mkdir gradle; touch settings.gradle; printf '[versions]\n\n[libraries]\n\n[bundles]\n' >` + catalog,
+		verify: "echo libs >build.gradle; gradle --offline --no-daemon -q help; rm -rf .gradle build",
+		operations: []string{
+			catalogAdds + `add libraries "$p-x = 'g:$p:$v'"`,
+			catalogAdds + `add versions "$p = '$v'"; add libraries "$p-x = { module = 'g:$p', version.ref = '$p' }"`,
+			catalogAdds + `add libraries "${p}X = 'g:$p:$v'"`, catalogAdds + `add bundles "$p = ['$d.x']"`,
+			catalogAdds + `add libraries "$p-y = { module = 'g:$p', version.ref = '$d' }"`,
+			"sed -i /^$d/d " + catalog, "sed -i /^$d/s/1.0.0/$v/ " + catalog,
 		},
 	},
 	"yarn": {
@@ -209,6 +245,7 @@ func mergeTrees(base, ours, theirs tree, checked bool) (tree, error) {
 		}
 	}
 	switch {
+	case len(project) == 0: // a catalog stands alone
 	case merge.Meeting(project) == nil:
 		return nil, errors.New("no manifest or lockfile is merged")
 	case !checked && !merge.Separable(project):

@@ -26,6 +26,7 @@ var roles = map[string]Role{
 	"go.mod": {"Go", false}, "go.sum": {"Go", true},
 	"package.json": {"npm", false}, "pnpm-workspace.yaml": {"npm", false},
 	"package-lock.json": {"npm", true}, "yarn.lock": {"npm", true}, "pnpm-lock.yaml": {"npm", true},
+	"bun.lock": {"npm", true}, "bunfig.toml": {"npm", false},
 	"Cargo.toml": {"Cargo", false}, "Cargo.lock": {"Cargo", true},
 	"pyproject.toml": {"Python", false}, "requirements.in": {"Python", false},
 	"uv.lock": {"Python", true}, "poetry.lock": {"Python", true}, "requirements.txt": {"Python", true},

@@ -141,6 +141,7 @@ func (u universe) serveNpm(t *testing.T, dir string) []string {
 	return []string{
 		"REGISTRY=" + url, "npm_config_registry=" + url, "npm_config_cache=" + dir + "/cache", "npm_config_store_dir=" + dir + "/store",
 		"npm_config_audit=false", "npm_config_update_notifier=false", "YARN_CACHE_FOLDER=" + dir + "/yarn",
+		"BUN_CONFIG_REGISTRY=" + url, "BUN_INSTALL_CACHE_DIR=" + dir + "/bun",
 	}
 }
 

@@ -75,6 +75,8 @@ type Node struct {
 	Extras bool
 	// Links, on the root, says that a package may claim a native library unseen, which only one may do.
 	Links bool
+	// Rehoists, on the root, says that the shortest paths to a package decide where each of its versions is installed.
+	Rehoists bool
 }
 
 // A Need is a reference to a package.
@@ -173,6 +175,7 @@ func (n *Node) Walk(visit func(*Node)) {
 var all = []*Format{
 	keyValue, goSum, goMod, packageJSON, packageLock, yarnLock, pnpmLock,
 	cargoManifest, cargoLock, pyproject, uvLock, poetryLock, requirements, gemfileLock, composerLock, requirementsIn,
+	bunLock, pnpmWorkspace, gradleCatalog,
 }
 
 // Names returns the name of every format.

@@ -81,3 +81,10 @@ func (b block) group(child func(block) *Node) *Node {
 	}
 	return node
 }
+
+// remark returns a comment, with the blank lines before it.
+func (b block) remark() *Node {
+	node := b.head.remark()
+	node.Start = b.start
+	return node
+}

@@ -181,3 +181,10 @@ func BenchmarkLookupAmong10000Paths(b *testing.B) {
 		p.Lookup("src/12/1234/123456.txt")
 	}
 }
+
+func TestAStarterNamesLockfilesThatNoRuleMerges(t *testing.T) {
+	const want = "# No rule merges gradle.lockfile safely, so two runs that change it conflict.\n"
+	if got := Starter([]string{"a/gradle.lockfile", "b/gradle.lockfile"}); got != want {
+		t.Errorf("got %q", got)
+	}
+}

@@ -69,7 +69,19 @@ func Starter(files []string) string {
 			preface, tables = aboutChecks, append(tables, fmt.Sprintf("%s\n# With no check, %s conflict.\n# check%s", table, d.conflicts, line))
 		}
 	}
-	return preface + strings.Join(tables, "\n")
+	return preface + strings.Join(append(tables, unmergedNotes(files)...), "\n")
+}
+
+// unmergedLockfiles are well known, but no merging of them has been judged by their tools.
+var unmergedLockfiles = []string{"MODULE.bazel.lock", "bun.lockb", "gradle.lockfile"}
+
+func unmergedNotes(files []string) (notes []string) {
+	for _, name := range unmergedLockfiles {
+		if slices.ContainsFunc(files, func(file string) bool { return path.Base(file) == name }) {
+			notes = append(notes, "# No rule merges "+name+" safely, so two runs that change it conflict.\n")
+		}
+	}
+	return notes
 }
 
 // mostChecks keeps a starter well within the size of a policy.
