@@ -13,10 +13,11 @@ package agent
 
 // The environment of every attempt.
 const (
-	SocketVariable  = "BRANCHYARD_SOCKET"  // the path of the branch's socket
-	RunVariable     = "BRANCHYARD_RUN"     // the run's id
-	TenantVariable  = "BRANCHYARD_TENANT"  // the run's tenant
-	AttemptVariable = "BRANCHYARD_ATTEMPT" // counts from 1
+	SocketVariable   = "BRANCHYARD_SOCKET"   // the path of the branch's socket
+	RunVariable      = "BRANCHYARD_RUN"      // the run's id
+	TenantVariable   = "BRANCHYARD_TENANT"   // the run's tenant
+	AttemptVariable  = "BRANCHYARD_ATTEMPT"  // counts from 1
+	SnapshotVariable = "BRANCHYARD_SNAPSHOT" // the snapshot that the branch started from, if any
 )
 
 // Calls are the typed calls on a branch.

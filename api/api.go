@@ -25,7 +25,7 @@ const (
 	ReasonReadQuota    = "read_quota"    // aborted: it read more than its tenant may
 	ReasonCheckFailed  = "check_failed"  // aborted: a check exited non-zero
 	ReasonCannotStart  = "cannot_start"  // aborted: no such program, or no sandbox
-	ReasonAlreadyDone  = "already_done"  // aborted: another run has made this apply or revert
+	ReasonAlreadyDone  = "already_done"  // aborted: another run has made this apply or revert, or landed this snapshot
 	ReasonClosed       = "closed"        // aborted: its caller closed the open branch
 	ReasonKill         = "kill"          // killed: on request
 	ReasonTimeLimit    = "time_limit"    // killed
@@ -81,3 +81,6 @@ func (r *Receipt) DryRunSucceeded() bool {
 
 // FullMailbox goes before a mailbox's full name, such as "red/inbox", to mean that mailbox whoever asks.
 const FullMailbox = "tenant:"
+
+// ReasonSnapshot is the reason in the receipt that stands for a snapshot, under the snapshot's id.
+const ReasonSnapshot = "snapshot"

@@ -127,9 +127,13 @@ type RunSpec struct {
 	// Run the command as a dry run, and then apply its changes, all as this one run. Its run is left empty.
 	AutoApply *Apply `protobuf:"bytes,85,opt,name=auto_apply,json=autoApply,proto3" json:"auto_apply,omitempty"`
 	// Limits of the run's own sandboxes, each at most its tenant's. Zero means the tenant's.
-	MemoryBytes   uint64 `protobuf:"varint,120,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	MaxProcesses  uint32 `protobuf:"varint,121,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
-	ScratchBytes  uint64 `protobuf:"varint,122,opt,name=scratch_bytes,json=scratchBytes,proto3" json:"scratch_bytes,omitempty"`
+	MemoryBytes  uint64 `protobuf:"varint,120,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	MaxProcesses uint32 `protobuf:"varint,121,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
+	ScratchBytes uint64 `protobuf:"varint,122,opt,name=scratch_bytes,json=scratchBytes,proto3" json:"scratch_bytes,omitempty"`
+	// The id of a snapshot to start from. It goes with a command or an open branch.
+	FromSnapshot string `protobuf:"bytes,130,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
+	// If the run's worker is lost, start the command again from the run's last snapshot.
+	Resume        bool `protobuf:"varint,131,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +320,20 @@ func (x *RunSpec) GetScratchBytes() uint64 {
 		return x.ScratchBytes
 	}
 	return 0
+}
+
+func (x *RunSpec) GetFromSnapshot() string {
+	if x != nil {
+		return x.FromSnapshot
+	}
+	return ""
+}
+
+func (x *RunSpec) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
 }
 
 // Apply lands the kept changes of an ended run.
@@ -591,7 +609,9 @@ type Receipt struct {
 	// "Name <address>", as the agent's git commit gave it. Only the tenant vouches for it.
 	Author string `protobuf:"bytes,110,opt,name=author,proto3" json:"author,omitempty"`
 	// The durable queue saved its own state. Lists of runs and of commits leave such a run out.
-	Bookkeeping   bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
+	Bookkeeping bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
+	// The snapshot that the last branch started from. Its reads were validated with the run's own.
+	FromSnapshot  string `protobuf:"bytes,130,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +889,13 @@ func (x *Receipt) GetBookkeeping() bool {
 		return x.Bookkeeping
 	}
 	return false
+}
+
+func (x *Receipt) GetFromSnapshot() string {
+	if x != nil {
+		return x.FromSnapshot
+	}
+	return ""
 }
 
 // Conflict names what an attempt lost, and to whom.
@@ -1203,7 +1230,7 @@ var File_branchyard_v1_run_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\n" +
-	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xe1\x05\n" +
+	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xa0\x06\n" +
 	"\aRunSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1231,7 +1258,9 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"auto_apply\x18U \x01(\v2\x14.branchyard.v1.ApplyR\tautoApply\x12!\n" +
 	"\fmemory_bytes\x18x \x01(\x04R\vmemoryBytes\x12#\n" +
 	"\rmax_processes\x18y \x01(\rR\fmaxProcesses\x12#\n" +
-	"\rscratch_bytes\x18z \x01(\x04R\fscratchBytesB\b\n" +
+	"\rscratch_bytes\x18z \x01(\x04R\fscratchBytes\x12$\n" +
+	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\x12\x17\n" +
+	"\x06resume\x18\x83\x01 \x01(\bR\x06resumeB\b\n" +
 	"\x06_stdin\"e\n" +
 	"\x05Apply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
@@ -1255,7 +1284,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x94\b\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xba\b\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1294,7 +1323,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\toperators\x18< \x01(\bR\toperators\x12!\n" +
 	"\fread_history\x18= \x01(\bR\vreadHistory\x12\x16\n" +
 	"\x06author\x18n \x01(\tR\x06author\x12 \n" +
-	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\"\x9b\x01\n" +
+	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12$\n" +
+	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\"\x9b\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +

@@ -79,7 +79,7 @@ func (x FileChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileChange_Kind.Descriptor instead.
 func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Empty struct {
@@ -1397,7 +1397,11 @@ type BranchReply struct {
 	// ExecInput: it takes no more.
 	InputClosed bool `protobuf:"varint,5,opt,name=input_closed,json=inputClosed,proto3" json:"input_closed,omitempty"`
 	// Commit.
-	Conflict      *BranchConflict `protobuf:"bytes,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	Conflict *BranchConflict `protobuf:"bytes,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// Exec: the branch has moved to another worker since the last command began. This says what was lost.
+	Moved string `protobuf:"bytes,130,opt,name=moved,proto3" json:"moved,omitempty"`
+	// Extend: the time limit of one attempt, as it is now.
+	TimeoutMs     uint32 `protobuf:"varint,131,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1478,82 @@ func (x *BranchReply) GetConflict() *BranchConflict {
 	return nil
 }
 
+func (x *BranchReply) GetMoved() string {
+	if x != nil {
+		return x.Moved
+	}
+	return ""
+}
+
+func (x *BranchReply) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+// ExtendRequest asks for more time.
+type ExtendRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Random, and the same only when the request is repeated.
+	Call          string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	MoreMs        uint32 `protobuf:"varint,3,opt,name=more_ms,json=moreMs,proto3" json:"more_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendRequest) Reset() {
+	*x = ExtendRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendRequest) ProtoMessage() {}
+
+func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
+func (*ExtendRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExtendRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ExtendRequest) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *ExtendRequest) GetMoreMs() uint32 {
+	if x != nil {
+		return x.MoreMs
+	}
+	return 0
+}
+
 // BranchConflict says what must be repaired before an open branch can commit.
 type BranchConflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1487,7 +1567,7 @@ type BranchConflict struct {
 
 func (x *BranchConflict) Reset() {
 	*x = BranchConflict{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	mi := &file_branchyard_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1579,7 @@ func (x *BranchConflict) String() string {
 func (*BranchConflict) ProtoMessage() {}
 
 func (x *BranchConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	mi := &file_branchyard_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1592,7 @@ func (x *BranchConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BranchConflict.ProtoReflect.Descriptor instead.
 func (*BranchConflict) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BranchConflict) GetStale() []*StalePath {
@@ -1548,7 +1628,7 @@ type StalePath struct {
 
 func (x *StalePath) Reset() {
 	*x = StalePath{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1640,7 @@ func (x *StalePath) String() string {
 func (*StalePath) ProtoMessage() {}
 
 func (x *StalePath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1653,7 @@ func (x *StalePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalePath.ProtoReflect.Descriptor instead.
 func (*StalePath) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StalePath) GetPath() string {
@@ -1630,7 +1710,7 @@ type Refreshed struct {
 
 func (x *Refreshed) Reset() {
 	*x = Refreshed{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1722,7 @@ func (x *Refreshed) String() string {
 func (*Refreshed) ProtoMessage() {}
 
 func (x *Refreshed) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1735,7 @@ func (x *Refreshed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refreshed.ProtoReflect.Descriptor instead.
 func (*Refreshed) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refreshed) GetStale() []*StalePath {
@@ -1681,7 +1761,7 @@ type ReservationList struct {
 
 func (x *ReservationList) Reset() {
 	*x = ReservationList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1773,7 @@ func (x *ReservationList) String() string {
 func (*ReservationList) ProtoMessage() {}
 
 func (x *ReservationList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1786,7 @@ func (x *ReservationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationList.ProtoReflect.Descriptor instead.
 func (*ReservationList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReservationList) GetReservations() []*Reservation {
@@ -1727,7 +1807,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1819,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1832,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Head) GetVersion() uint64 {
@@ -1782,7 +1862,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1874,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1887,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1849,7 +1929,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1941,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1954,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Entry) GetPath() string {
@@ -1932,7 +2012,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2024,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2037,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -1992,7 +2072,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2084,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2097,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *File) GetEntry() *Entry {
@@ -2049,7 +2129,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2141,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2154,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportRequest) GetPath() string {
@@ -2116,7 +2196,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2208,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2221,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FileBatch) GetVersion() uint64 {
@@ -2172,7 +2252,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2264,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2277,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportRequest) GetHeader() *ImportHeader {
@@ -2259,7 +2339,7 @@ type ImportHeader struct {
 
 func (x *ImportHeader) Reset() {
 	*x = ImportHeader{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2351,7 @@ func (x *ImportHeader) String() string {
 func (*ImportHeader) ProtoMessage() {}
 
 func (x *ImportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2364,7 @@ func (x *ImportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHeader.ProtoReflect.Descriptor instead.
 func (*ImportHeader) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ImportHeader) GetId() string {
@@ -2390,7 +2470,7 @@ type ImportReservation struct {
 
 func (x *ImportReservation) Reset() {
 	*x = ImportReservation{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2482,7 @@ func (x *ImportReservation) String() string {
 func (*ImportReservation) ProtoMessage() {}
 
 func (x *ImportReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2495,7 @@ func (x *ImportReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReservation.ProtoReflect.Descriptor instead.
 func (*ImportReservation) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportReservation) GetPaths() []string {
@@ -2453,7 +2533,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2545,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2558,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ImportFile) GetPath() string {
@@ -2545,7 +2625,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2637,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2650,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ImportResult) GetReceipt() *Receipt {
@@ -2636,7 +2716,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2728,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2741,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -2744,7 +2824,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2836,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2849,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Change) GetKind() string {
@@ -2838,7 +2918,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2930,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2943,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -2934,7 +3014,7 @@ type CommitList struct {
 
 func (x *CommitList) Reset() {
 	*x = CommitList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3026,7 @@ func (x *CommitList) String() string {
 func (*CommitList) ProtoMessage() {}
 
 func (x *CommitList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3039,7 @@ func (x *CommitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitList.ProtoReflect.Descriptor instead.
 func (*CommitList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitList) GetCommits() []*Commit {
@@ -2987,7 +3067,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3079,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3092,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -3046,7 +3126,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3138,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3151,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DiffRequest) GetId() string {
@@ -3127,7 +3207,7 @@ type FileDiff struct {
 
 func (x *FileDiff) Reset() {
 	*x = FileDiff{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3219,7 @@ func (x *FileDiff) String() string {
 func (*FileDiff) ProtoMessage() {}
 
 func (x *FileDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3232,7 @@ func (x *FileDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDiff.ProtoReflect.Descriptor instead.
 func (*FileDiff) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FileDiff) GetPath() string {
@@ -3211,7 +3291,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3303,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3316,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplayRequest) GetAfter() uint64 {
@@ -3270,7 +3350,7 @@ type ReplayBatch struct {
 
 func (x *ReplayBatch) Reset() {
 	*x = ReplayBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3362,7 @@ func (x *ReplayBatch) String() string {
 func (*ReplayBatch) ProtoMessage() {}
 
 func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3375,7 @@ func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
 func (*ReplayBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplayBatch) GetChanges() []*FileChange {
@@ -3323,7 +3403,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3415,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3428,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FileChange) GetVersion() uint64 {
@@ -3420,7 +3500,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3512,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3525,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -3480,7 +3560,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3572,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3585,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Counter) GetKey() string {
@@ -3533,7 +3613,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3625,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3638,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -3594,7 +3674,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3686,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3699,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -3654,7 +3734,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3746,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3759,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -3715,7 +3795,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3807,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3820,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -3776,7 +3856,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3868,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3881,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -3837,7 +3917,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3929,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3942,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Policy) GetText() string {
@@ -3890,7 +3970,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3982,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +3995,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -3941,7 +4021,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4033,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4046,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -3989,7 +4069,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4081,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4094,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -4050,7 +4130,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4142,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4155,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -4108,7 +4188,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4200,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4213,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Token) GetToken() string {
@@ -4157,7 +4237,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4249,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4262,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -4225,7 +4305,7 @@ type ChangeTrustRequest struct {
 
 func (x *ChangeTrustRequest) Reset() {
 	*x = ChangeTrustRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4317,7 @@ func (x *ChangeTrustRequest) String() string {
 func (*ChangeTrustRequest) ProtoMessage() {}
 
 func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4330,7 @@ func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTrustRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTrustRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ChangeTrustRequest) GetChange() *TrustChange {
@@ -4283,7 +4363,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4375,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4388,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -4374,7 +4454,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4466,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4479,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4482,7 +4562,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4574,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4587,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4541,7 +4621,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4633,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4646,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4622,7 +4702,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4714,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4727,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -4730,7 +4810,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4822,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4835,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Activity) GetSpanMs() uint32 {
@@ -4803,7 +4883,7 @@ type ActivityStep struct {
 
 func (x *ActivityStep) Reset() {
 	*x = ActivityStep{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4895,7 @@ func (x *ActivityStep) String() string {
 func (*ActivityStep) ProtoMessage() {}
 
 func (x *ActivityStep) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4908,7 @@ func (x *ActivityStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
 func (*ActivityStep) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ActivityStep) GetSpanMs() uint32 {
@@ -4861,7 +4941,7 @@ type TenantActivity struct {
 
 func (x *TenantActivity) Reset() {
 	*x = TenantActivity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +4953,7 @@ func (x *TenantActivity) String() string {
 func (*TenantActivity) ProtoMessage() {}
 
 func (x *TenantActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +4966,7 @@ func (x *TenantActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
 func (*TenantActivity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *TenantActivity) GetName() string {
@@ -4948,7 +5028,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5040,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5053,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -5030,7 +5110,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5122,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5135,7 @@ func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
 func (*FileChange_Splice) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *FileChange_Splice) GetOffset() uint64 {
@@ -5177,7 +5257,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x1e\n" +
 	"\fCloseRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xa2\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd9\x02\n" +
 	"\vBranchReply\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
 	"\x06output\x18\x02 \x03(\v2\x1a.branchyard.v1.OutputFrameR\x06output\x12 \n" +
@@ -5185,9 +5265,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\vinput_taken\x18\x04 \x01(\x04R\n" +
 	"inputTaken\x12!\n" +
 	"\finput_closed\x18\x05 \x01(\bR\vinputClosed\x129\n" +
-	"\bconflict\x18\x06 \x01(\v2\x1d.branchyard.v1.BranchConflictR\bconflictB\f\n" +
+	"\bconflict\x18\x06 \x01(\v2\x1d.branchyard.v1.BranchConflictR\bconflict\x12\x15\n" +
+	"\x05moved\x18\x82\x01 \x01(\tR\x05moved\x12\x1e\n" +
 	"\n" +
-	"_exit_code\"^\n" +
+	"timeout_ms\x18\x83\x01 \x01(\rR\ttimeoutMsB\f\n" +
+	"\n" +
+	"_exit_code\"L\n" +
+	"\rExtendRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\x12\x17\n" +
+	"\amore_ms\x18\x03 \x01(\rR\x06moreMs\"^\n" +
 	"\x0eBranchConflict\x12.\n" +
 	"\x05stale\x18\x01 \x03(\v2\x18.branchyard.v1.StalePathR\x05stale\x12\x1c\n" +
 	"\trestarted\x18\x02 \x01(\bR\trestarted\"\x94\x01\n" +
@@ -5479,7 +5566,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xd4\x17\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\x98\x18\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5499,7 +5586,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04Exec\x12\x1a.branchyard.v1.ExecRequest\x1a\x1a.branchyard.v1.BranchReply\x12H\n" +
 	"\tExecInput\x12\x1f.branchyard.v1.ExecInputRequest\x1a\x1a.branchyard.v1.BranchReply\x12B\n" +
 	"\x06Commit\x12\x1c.branchyard.v1.CommitRequest\x1a\x1a.branchyard.v1.BranchReply\x12@\n" +
-	"\x05Close\x12\x1b.branchyard.v1.CloseRequest\x1a\x1a.branchyard.v1.BranchReply\x124\n" +
+	"\x05Close\x12\x1b.branchyard.v1.CloseRequest\x1a\x1a.branchyard.v1.BranchReply\x12B\n" +
+	"\x06Extend\x12\x1c.branchyard.v1.ExtendRequest\x1a\x1a.branchyard.v1.BranchReply\x124\n" +
 	"\aGetHead\x12\x14.branchyard.v1.Empty\x1a\x13.branchyard.v1.Head\x12:\n" +
 	"\x04List\x12\x1a.branchyard.v1.PathRequest\x1a\x16.branchyard.v1.Listing\x127\n" +
 	"\x04Read\x12\x1a.branchyard.v1.PathRequest\x1a\x13.branchyard.v1.File\x12B\n" +
@@ -5543,7 +5631,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),                  // 1: branchyard.v1.Empty
@@ -5567,126 +5655,127 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),          // 19: branchyard.v1.CommitRequest
 	(*CloseRequest)(nil),           // 20: branchyard.v1.CloseRequest
 	(*BranchReply)(nil),            // 21: branchyard.v1.BranchReply
-	(*BranchConflict)(nil),         // 22: branchyard.v1.BranchConflict
-	(*StalePath)(nil),              // 23: branchyard.v1.StalePath
-	(*Refreshed)(nil),              // 24: branchyard.v1.Refreshed
-	(*ReservationList)(nil),        // 25: branchyard.v1.ReservationList
-	(*Head)(nil),                   // 26: branchyard.v1.Head
-	(*PathRequest)(nil),            // 27: branchyard.v1.PathRequest
-	(*Entry)(nil),                  // 28: branchyard.v1.Entry
-	(*Listing)(nil),                // 29: branchyard.v1.Listing
-	(*File)(nil),                   // 30: branchyard.v1.File
-	(*ExportRequest)(nil),          // 31: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),              // 32: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),          // 33: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),           // 34: branchyard.v1.ImportHeader
-	(*ImportReservation)(nil),      // 35: branchyard.v1.ImportReservation
-	(*ImportFile)(nil),             // 36: branchyard.v1.ImportFile
-	(*ImportResult)(nil),           // 37: branchyard.v1.ImportResult
-	(*Commit)(nil),                 // 38: branchyard.v1.Commit
-	(*Change)(nil),                 // 39: branchyard.v1.Change
-	(*LogRequest)(nil),             // 40: branchyard.v1.LogRequest
-	(*CommitList)(nil),             // 41: branchyard.v1.CommitList
-	(*WatchRequest)(nil),           // 42: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),            // 43: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),               // 44: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),          // 45: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),            // 46: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),             // 47: branchyard.v1.FileChange
-	(*KeyRequest)(nil),             // 48: branchyard.v1.KeyRequest
-	(*Counter)(nil),                // 49: branchyard.v1.Counter
-	(*CounterList)(nil),            // 50: branchyard.v1.CounterList
-	(*ContextEntry)(nil),           // 51: branchyard.v1.ContextEntry
-	(*ContextList)(nil),            // 52: branchyard.v1.ContextList
-	(*MessageList)(nil),            // 53: branchyard.v1.MessageList
-	(*MailboxList)(nil),            // 54: branchyard.v1.MailboxList
-	(*Policy)(nil),                 // 55: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 56: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),             // 57: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil),       // 58: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),           // 59: branchyard.v1.TokenRequest
-	(*Token)(nil),                  // 60: branchyard.v1.Token
-	(*ConfigureRequest)(nil),       // 61: branchyard.v1.ConfigureRequest
-	(*ChangeTrustRequest)(nil),     // 62: branchyard.v1.ChangeTrustRequest
-	(*Status)(nil),                 // 63: branchyard.v1.Status
-	(*NodeStatus)(nil),             // 64: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),            // 65: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),          // 66: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),           // 67: branchyard.v1.TenantStatus
-	(*Activity)(nil),               // 68: branchyard.v1.Activity
-	(*ActivityStep)(nil),           // 69: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),         // 70: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),           // 71: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil),      // 72: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),                // 73: branchyard.v1.RunSpec
-	(*Receipt)(nil),                // 74: branchyard.v1.Receipt
-	(*LiveRun)(nil),                // 75: branchyard.v1.LiveRun
-	(*Reservation)(nil),            // 76: branchyard.v1.Reservation
-	(*Tenant)(nil),                 // 77: branchyard.v1.Tenant
-	(*TrustChange)(nil),            // 78: branchyard.v1.TrustChange
-	(*StartCampaignRequest)(nil),   // 79: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 80: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 81: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 82: branchyard.v1.ControlCampaignRequest
-	(*JoinRequest)(nil),            // 83: branchyard.v1.JoinRequest
-	(*StartCampaignResult)(nil),    // 84: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 85: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 86: branchyard.v1.CampaignList
-	(*JoinResult)(nil),             // 87: branchyard.v1.JoinResult
+	(*ExtendRequest)(nil),          // 22: branchyard.v1.ExtendRequest
+	(*BranchConflict)(nil),         // 23: branchyard.v1.BranchConflict
+	(*StalePath)(nil),              // 24: branchyard.v1.StalePath
+	(*Refreshed)(nil),              // 25: branchyard.v1.Refreshed
+	(*ReservationList)(nil),        // 26: branchyard.v1.ReservationList
+	(*Head)(nil),                   // 27: branchyard.v1.Head
+	(*PathRequest)(nil),            // 28: branchyard.v1.PathRequest
+	(*Entry)(nil),                  // 29: branchyard.v1.Entry
+	(*Listing)(nil),                // 30: branchyard.v1.Listing
+	(*File)(nil),                   // 31: branchyard.v1.File
+	(*ExportRequest)(nil),          // 32: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),              // 33: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),          // 34: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),           // 35: branchyard.v1.ImportHeader
+	(*ImportReservation)(nil),      // 36: branchyard.v1.ImportReservation
+	(*ImportFile)(nil),             // 37: branchyard.v1.ImportFile
+	(*ImportResult)(nil),           // 38: branchyard.v1.ImportResult
+	(*Commit)(nil),                 // 39: branchyard.v1.Commit
+	(*Change)(nil),                 // 40: branchyard.v1.Change
+	(*LogRequest)(nil),             // 41: branchyard.v1.LogRequest
+	(*CommitList)(nil),             // 42: branchyard.v1.CommitList
+	(*WatchRequest)(nil),           // 43: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),            // 44: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),               // 45: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),          // 46: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),            // 47: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),             // 48: branchyard.v1.FileChange
+	(*KeyRequest)(nil),             // 49: branchyard.v1.KeyRequest
+	(*Counter)(nil),                // 50: branchyard.v1.Counter
+	(*CounterList)(nil),            // 51: branchyard.v1.CounterList
+	(*ContextEntry)(nil),           // 52: branchyard.v1.ContextEntry
+	(*ContextList)(nil),            // 53: branchyard.v1.ContextList
+	(*MessageList)(nil),            // 54: branchyard.v1.MessageList
+	(*MailboxList)(nil),            // 55: branchyard.v1.MailboxList
+	(*Policy)(nil),                 // 56: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 57: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),             // 58: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil),       // 59: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),           // 60: branchyard.v1.TokenRequest
+	(*Token)(nil),                  // 61: branchyard.v1.Token
+	(*ConfigureRequest)(nil),       // 62: branchyard.v1.ConfigureRequest
+	(*ChangeTrustRequest)(nil),     // 63: branchyard.v1.ChangeTrustRequest
+	(*Status)(nil),                 // 64: branchyard.v1.Status
+	(*NodeStatus)(nil),             // 65: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),            // 66: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),          // 67: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),           // 68: branchyard.v1.TenantStatus
+	(*Activity)(nil),               // 69: branchyard.v1.Activity
+	(*ActivityStep)(nil),           // 70: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),         // 71: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),           // 72: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil),      // 73: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),                // 74: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 75: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 76: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 77: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 78: branchyard.v1.Tenant
+	(*TrustChange)(nil),            // 79: branchyard.v1.TrustChange
+	(*StartCampaignRequest)(nil),   // 80: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 81: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 82: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 83: branchyard.v1.ControlCampaignRequest
+	(*JoinRequest)(nil),            // 84: branchyard.v1.JoinRequest
+	(*StartCampaignResult)(nil),    // 85: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 86: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 87: branchyard.v1.CampaignList
+	(*JoinResult)(nil),             // 88: branchyard.v1.JoinResult
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	73, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	74, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	74, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	75, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	74, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	75, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	75, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	74, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	75, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	75, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	76, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	76, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	75, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	76, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	74, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	75, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
-	22, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
-	23, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
-	23, // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
-	76, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	28, // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	28, // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	30, // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	34, // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	36, // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	51, // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	35, // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
-	74, // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	39, // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	38, // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	30, // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	30, // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	39, // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
-	47, // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	23, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
+	24, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
+	24, // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
+	77, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	29, // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	29, // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	31, // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	35, // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	37, // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	52, // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	36, // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
+	75, // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	40, // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	39, // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	31, // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	31, // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	40, // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
+	48, // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
 	0,  // 34: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	72, // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	38, // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	49, // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	51, // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	77, // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	77, // 40: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	73, // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	39, // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	50, // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	52, // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	78, // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	78, // 40: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
 	15, // 41: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
 	15, // 42: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
 	15, // 43: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	78, // 44: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
+	79, // 44: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
 	15, // 45: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
-	64, // 46: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	65, // 47: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	67, // 48: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	66, // 49: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	70, // 50: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	69, // 51: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	65, // 46: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	66, // 47: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	68, // 48: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	67, // 49: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	71, // 50: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	70, // 51: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
 	1,  // 52: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
 	3,  // 53: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
 	3,  // 54: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
@@ -5696,89 +5785,91 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	14, // 58: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
 	16, // 59: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
 	1,  // 60: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	73, // 61: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	79, // 62: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	80, // 63: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	81, // 64: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	82, // 65: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	74, // 61: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	80, // 62: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	81, // 63: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	82, // 64: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	83, // 65: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
 	17, // 66: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
 	18, // 67: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
 	19, // 68: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
 	20, // 69: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 70: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	27, // 71: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	27, // 72: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	31, // 73: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	33, // 74: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	40, // 75: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	42, // 76: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	43, // 77: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	45, // 78: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	48, // 79: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	48, // 80: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	48, // 81: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	48, // 82: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	48, // 83: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	48, // 84: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 85: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 86: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 87: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 88: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	56, // 89: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	58, // 90: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	59, // 91: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	59, // 92: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	61, // 93: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	62, // 94: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
-	83, // 95: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	1,  // 96: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 97: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 98: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 99: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 100: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 101: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 102: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 103: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 104: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	25, // 105: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,  // 106: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	84, // 107: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	85, // 108: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	86, // 109: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	85, // 110: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21, // 111: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 112: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 113: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 114: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	26, // 115: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	29, // 116: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	30, // 117: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	32, // 118: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	37, // 119: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	41, // 120: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	41, // 121: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	44, // 122: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	46, // 123: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	49, // 124: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	50, // 125: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	51, // 126: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	52, // 127: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	53, // 128: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	54, // 129: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	55, // 130: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	57, // 131: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	63, // 132: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	68, // 133: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	74, // 134: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	77, // 135: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	60, // 136: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 137: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 138: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,  // 139: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	87, // 140: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	71, // 141: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	97, // [97:142] is the sub-list for method output_type
-	52, // [52:97] is the sub-list for method input_type
+	22, // 70: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
+	1,  // 71: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	28, // 72: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	28, // 73: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	32, // 74: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	34, // 75: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	41, // 76: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	43, // 77: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	44, // 78: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	46, // 79: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	49, // 80: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	49, // 81: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	49, // 82: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	49, // 83: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	49, // 84: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	49, // 85: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 86: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 87: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 88: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 89: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	57, // 90: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	59, // 91: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	60, // 92: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	60, // 93: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	62, // 94: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	63, // 95: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
+	84, // 96: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	1,  // 97: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 98: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 99: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 100: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 101: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 102: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 103: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 104: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 105: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	26, // 106: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,  // 107: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	85, // 108: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	86, // 109: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	87, // 110: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	86, // 111: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21, // 112: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 113: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 114: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 115: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21, // 116: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	27, // 117: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	30, // 118: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	31, // 119: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	33, // 120: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	38, // 121: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	42, // 122: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	42, // 123: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	45, // 124: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	47, // 125: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	50, // 126: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	51, // 127: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	52, // 128: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	53, // 129: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	54, // 130: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	55, // 131: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	56, // 132: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	58, // 133: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	64, // 134: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	69, // 135: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	75, // 136: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	78, // 137: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	61, // 138: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 139: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 140: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,  // 141: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	88, // 142: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	72, // 143: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	98, // [98:144] is the sub-list for method output_type
+	52, // [52:98] is the sub-list for method input_type
 	52, // [52:52] is the sub-list for extension type_name
 	52, // [52:52] is the sub-list for extension extendee
 	0,  // [0:52] is the sub-list for field type_name
@@ -5794,22 +5885,22 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_tenant_proto_init()
 	file_branchyard_v1_trust_proto_init()
 	file_branchyard_v1_service_proto_msgTypes[20].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[33].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[35].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[39].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[41].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[47].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[60].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[67].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[27].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[31].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[36].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[42].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[48].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[61].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	inputChunk = 256 << 10
+	sandboxProgram = "/.branchyard/bin/branchyard"
+	inputChunk     = 256 << 10
 	// killPatience is how long Exec tries to kill a command once its context has ended.
 	killPatience = 5 * time.Second
 )
@@ -24,6 +25,9 @@ type Branch struct {
 	client *Client
 	// ID is the run's.
 	ID string
+	// OnMove, if set, is called by the first Exec after the branch has moved to another worker. The notice says what was
+	// lost, which is at least its processes.
+	OnMove func(notice string)
 }
 
 // EndedError says that a command could not run, or not to its end, because the run has ended.
@@ -43,7 +47,7 @@ func (c *Client) Open(ctx context.Context, spec *api.RunSpec) (*Branch, error) {
 }
 
 // Branch returns a branch that was opened before, perhaps by another process.
-func (c *Client) Branch(id string) *Branch { return &Branch{c, id} }
+func (c *Client) Branch(id string) *Branch { return &Branch{client: c, ID: id} }
 
 // Exec runs a command in the branch's sandbox, once, and returns its exit code. Any of the streams may be nil.
 // If ctx ends or a stream fails, the command is killed. A Read of stdin may still be under way when Exec returns.
@@ -58,8 +62,12 @@ func (b *Branch) Exec(ctx context.Context, command []string, stdin io.Reader, st
 			}
 		}()
 	}
-	for {
+	for onMove := b.OnMove; ; {
 		reply, err := unary(ctx, b.client, service.Exec, request)
+		if reply.GetMoved() != "" && onMove != nil {
+			onMove(reply.Moved)
+			onMove = nil
+		}
 		for _, frame := range reply.GetOutput() {
 			to := stdout
 			if frame.Stderr {
@@ -119,9 +127,8 @@ func (b *Branch) Refresh(ctx context.Context) (*api.Refreshed, error) {
 // RefreshTo is Refresh that writes what `branchyard refresh` prints with these arguments. After an error, the next
 // refresh or commit tells of the same changes again.
 func (b *Branch) RefreshTo(ctx context.Context, out io.Writer, arguments ...string) error {
-	const program = "/.branchyard/bin/branchyard"
 	var stderr bytes.Buffer
-	code, err := b.Exec(ctx, append([]string{program, "refresh", "--relayed"}, arguments...), nil, out, &stderr)
+	code, err := b.Exec(ctx, append([]string{sandboxProgram, "refresh", "--relayed"}, arguments...), nil, out, &stderr)
 	if err != nil {
 		return err
 	}
@@ -130,7 +137,7 @@ func (b *Branch) RefreshTo(ctx context.Context, out io.Writer, arguments ...stri
 		return fmt.Errorf("the branch %q could not refresh: %s", b.ID, said)
 	}
 	if said != "" {
-		_, _ = b.Exec(ctx, []string{program, "refresh", said}, nil, nil, nil) // at worst the result comes again
+		_, _ = b.Exec(ctx, []string{sandboxProgram, "refresh", said}, nil, nil, nil) // at worst the result comes again
 	}
 	return nil
 }

@@ -75,6 +75,8 @@ const (
 	BranchyardCommitProcedure = "/branchyard.v1.Branchyard/Commit"
 	// BranchyardCloseProcedure is the fully-qualified name of the Branchyard's Close RPC.
 	BranchyardCloseProcedure = "/branchyard.v1.Branchyard/Close"
+	// BranchyardExtendProcedure is the fully-qualified name of the Branchyard's Extend RPC.
+	BranchyardExtendProcedure = "/branchyard.v1.Branchyard/Extend"
 	// BranchyardGetHeadProcedure is the fully-qualified name of the Branchyard's GetHead RPC.
 	BranchyardGetHeadProcedure = "/branchyard.v1.Branchyard/GetHead"
 	// BranchyardListProcedure is the fully-qualified name of the Branchyard's List RPC.
@@ -162,6 +164,8 @@ type BranchyardClient interface {
 	Commit(context.Context, *api.CommitRequest) (*api.BranchReply, error)
 	// Close ends the run as aborted, and waits for the receipt. A commit that is under way goes first.
 	Close(context.Context, *api.CloseRequest) (*api.BranchReply, error)
+	// Extend adds to the branch's time limit, up to its tenant's.
+	Extend(context.Context, *api.ExtendRequest) (*api.BranchReply, error)
 	GetHead(context.Context, *api.Empty) (*api.Head, error)
 	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
@@ -312,6 +316,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+BranchyardCloseProcedure,
 			connect.WithSchema(branchyardMethods.ByName("Close")),
+			connect.WithClientOptions(opts...),
+		),
+		extend: connect.NewClient[api.ExtendRequest, api.BranchReply](
+			httpClient,
+			baseURL+BranchyardExtendProcedure,
+			connect.WithSchema(branchyardMethods.ByName("Extend")),
 			connect.WithClientOptions(opts...),
 		),
 		getHead: connect.NewClient[api.Empty, api.Head](
@@ -499,6 +509,7 @@ type branchyardClient struct {
 	execInput        *connect.Client[api.ExecInputRequest, api.BranchReply]
 	commit           *connect.Client[api.CommitRequest, api.BranchReply]
 	close            *connect.Client[api.CloseRequest, api.BranchReply]
+	extend           *connect.Client[api.ExtendRequest, api.BranchReply]
 	getHead          *connect.Client[api.Empty, api.Head]
 	list             *connect.Client[api.PathRequest, api.Listing]
 	read             *connect.Client[api.PathRequest, api.File]
@@ -672,6 +683,15 @@ func (c *branchyardClient) Commit(ctx context.Context, req *api.CommitRequest) (
 // Close calls branchyard.v1.Branchyard.Close.
 func (c *branchyardClient) Close(ctx context.Context, req *api.CloseRequest) (*api.BranchReply, error) {
 	response, err := c.close.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Extend calls branchyard.v1.Branchyard.Extend.
+func (c *branchyardClient) Extend(ctx context.Context, req *api.ExtendRequest) (*api.BranchReply, error) {
+	response, err := c.extend.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -931,6 +951,8 @@ type BranchyardHandler interface {
 	Commit(context.Context, *api.CommitRequest) (*api.BranchReply, error)
 	// Close ends the run as aborted, and waits for the receipt. A commit that is under way goes first.
 	Close(context.Context, *api.CloseRequest) (*api.BranchReply, error)
+	// Extend adds to the branch's time limit, up to its tenant's.
+	Extend(context.Context, *api.ExtendRequest) (*api.BranchReply, error)
 	GetHead(context.Context, *api.Empty) (*api.Head, error)
 	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
@@ -1077,6 +1099,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardCloseProcedure,
 		svc.Close,
 		connect.WithSchema(branchyardMethods.ByName("Close")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardExtendHandler := connect.NewUnaryHandlerSimple(
+		BranchyardExtendProcedure,
+		svc.Extend,
+		connect.WithSchema(branchyardMethods.ByName("Extend")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardGetHeadHandler := connect.NewUnaryHandlerSimple(
@@ -1279,6 +1307,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardCommitHandler.ServeHTTP(w, r)
 		case BranchyardCloseProcedure:
 			branchyardCloseHandler.ServeHTTP(w, r)
+		case BranchyardExtendProcedure:
+			branchyardExtendHandler.ServeHTTP(w, r)
 		case BranchyardGetHeadProcedure:
 			branchyardGetHeadHandler.ServeHTTP(w, r)
 		case BranchyardListProcedure:
@@ -1412,6 +1442,10 @@ func (UnimplementedBranchyardHandler) Commit(context.Context, *api.CommitRequest
 
 func (UnimplementedBranchyardHandler) Close(context.Context, *api.CloseRequest) (*api.BranchReply, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Close is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) Extend(context.Context, *api.ExtendRequest) (*api.BranchReply, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Extend is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) GetHead(context.Context, *api.Empty) (*api.Head, error) {

@@ -17,7 +17,15 @@ import (
 
 func newBranch() *cobra.Command {
 	return Family("branch", "Drive a run from outside, one command at a time",
-		newBranchOpen(), newBranchExec(), newBranchRefresh(), newBranchCommit(), newBranchClose())
+		newBranchOpen(), newBranchExec(), newBranchRefresh(), newBranchSnapshot(), newBranchExtend(),
+		newBranchCommit(), newBranchClose())
+}
+
+// branchOf returns the open branch that a command's first operand names.
+func branchOf(c Call) *client.Branch {
+	branch := c.Cluster.Branch(c.Operands[0])
+	branch.OnMove = func(notice string) { fmt.Fprintln(c.ErrOrStderr(), "branchyard:", Inert(notice)) }
+	return branch
 }
 
 func newBranchOpen() *cobra.Command {
@@ -32,7 +40,8 @@ between commands. If it is neither committed nor closed within --timeout, it is 
 		Args: cobra.NoArgs,
 	}
 	s, repair := newAgentSubmission(command)
-	for _, name := range []string{"detach", "auto-apply", "check", "depends"} { // it always detaches, and has no command
+	// It always detaches, and has no command.
+	for _, name := range []string{"detach", "auto-apply", "check", "depends", "resume"} {
 		command.Flag(name).Hidden = true
 	}
 	command.Flag("repair").Usage = "after a conflict, run this shell command on the newer snapshot instead of exiting 6"
@@ -65,7 +74,7 @@ branch could not run it to its end.`,
 		signal.Ignore(syscall.SIGPIPE)
 		ctx, stop := signal.NotifyContext(c.Context(), syscall.SIGHUP)
 		defer stop()
-		code, err := c.Cluster.Branch(c.Operands[0]).Exec(ctx, c.Operands[1:], input, c.OutOrStdout(), c.ErrOrStderr())
+		code, err := branchOf(c).Exec(ctx, c.Operands[1:], input, c.OutOrStdout(), c.ErrOrStderr())
 		if err != nil || code == 0 {
 			return err
 		}
@@ -98,7 +107,7 @@ func newBranchRefresh() *cobra.Command {
 		arguments := append([]string{
 			fmt.Sprint("--json=", WantsJSON(c.Command)), fmt.Sprint("--last=", flags.last), fmt.Sprint("--size=", flags.size), "--",
 		}, paths...)
-		return c.Cluster.Branch(c.Operands[0]).RefreshTo(c.Context(), c.OutOrStdout(), arguments...)
+		return branchOf(c).RefreshTo(c.Context(), c.OutOrStdout(), arguments...)
 	})
 	return command
 }
@@ -157,7 +166,7 @@ func newBranchClose() *cobra.Command {
 		Example: "  branchyard branch close fix-42",
 		Args:    cobra.ExactArgs(1),
 		RunE: Connected(func(c Call) error {
-			receipt, err := c.Cluster.Branch(c.Operands[0]).Close(c.Context())
+			receipt, err := branchOf(c).Close(c.Context())
 			if err != nil {
 				return reportUnfinished(c, c.Operands[0], err)
 			}

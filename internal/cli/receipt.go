@@ -101,6 +101,9 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 	if receipt.Repairs > 0 {
 		fmt.Fprintf(out, "  %s kept earlier writes on the agent's own word\n", Count(receipt.Repairs, "repair"))
 	}
+	if receipt.FromSnapshot != "" {
+		fmt.Fprintf(out, "  started from snapshot %s\n", Inert(receipt.FromSnapshot))
+	}
 	if receipt.Refreshes > 0 {
 		fmt.Fprintf(out, "  refreshed %s, and kept earlier writes on the agent's own word\n", Count(receipt.Refreshes, "time"))
 	}

@@ -65,7 +65,8 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	AddGroup(root, "Runs", newRun(), newBranch(), newApply(), newRevert(), newCampaign(), newRuns(), newReceipt(), newLogs(), newKill(), newReservations())
 	AddGroup(root, "Files and history", newImport(), newExport(), newLs(), newCat(), newLog(), newDiff(), newWatch())
-	AddGroup(root, "Inside a run", newRefresh(), newSubmit())
+	AddGroup(root, "Inside a run", newRefresh(), newSnapshot(), newSubmit())
+	root.AddCommand(newScratch())
 	AddGroup(root, "Typed effects", newAppend(), newCounter(), newContext(), newMessage(), newSearch())
 	AddGroup(root, "Rules and tenants", newPolicy(), newMergeFile(), newTenant())
 	return root

@@ -56,6 +56,8 @@ func newAgentSubmission(command *cobra.Command) (s *submission, repair *string) 
 	flags.BoolVar(&s.spec.DryRun, "dry-run", false, "commit nothing, and keep the changes for diff and apply")
 	flags.BoolVar(&s.spec.SocketOnly, "socket-only", false, "give the agent only the socket, and no mount")
 	flags.BoolVar(&s.autoApply, "auto-apply", false, "make a dry run, and then apply its changes; --check and --depends are apply's")
+	flags.StringVar(&s.spec.FromSnapshot, "from", "", "start from this snapshot, with its effects, reads and folders")
+	flags.BoolVar(&s.spec.Resume, "resume", false, "if its worker is lost, start again from the run's last snapshot")
 	s.apply.add(command)
 	return s, flags.String("repair", "", "after a conflict, run this shell command on the newer snapshot instead of starting over")
 }
@@ -170,6 +172,9 @@ func shell(script string) []string {
 func (s *submission) complete(c Call) error {
 	if s.spec.Id == "" && c.Flags().Changed("id") { // a script that asked again would start a second run
 		return UsageError("--id is empty")
+	}
+	if s.spec.FromSnapshot == "" && c.Flags().Changed("from") { // it would land without the snapshot's work
+		return UsageError("--from is empty")
 	}
 	if s.timeout < 0 || s.timeout > limits.MaxTimeout {
 		return UsageError("--timeout must be between 0 and %v", limits.MaxTimeout)

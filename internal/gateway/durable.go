@@ -158,7 +158,11 @@ func canQueue(spec *api.RunSpec) bool { return len(spec.Command) > 0 || len(spec
 
 func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResult, error) {
 	who := callerOf(ctx)
-	tenant, err := who.actAs(spec.Tenant)
+	name, err := g.tenantOf(who, spec)
+	if err != nil {
+		return nil, err
+	}
+	tenant, err := who.actAs(name)
 	if err != nil {
 		return nil, err
 	}

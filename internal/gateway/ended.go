@@ -59,7 +59,7 @@ func (f *runFilter) lost(conflicts []*api.Conflict) bool {
 
 func (f *runFilter) matches(end *pb.End) bool {
 	r, outcome := end.Receipt, f.request.Outcome
-	return r.Summary != bookkeepingSummary && (f.tenant == "" || r.Tenant == f.tenant) && r.EndedUnixNs >= f.request.SinceUnixNs && placeOf(end).compare(f.before) < 0 &&
+	return !isBookkeeping(r.Summary) && (f.tenant == "" || r.Tenant == f.tenant) && r.EndedUnixNs >= f.request.SinceUnixNs && placeOf(end).compare(f.before) < 0 &&
 		(outcome == "" || outcome == r.Outcome || outcome == "failed" && r.Outcome != api.Committed && !r.DryRunSucceeded()) && f.lost(r.Conflicts)
 }
 

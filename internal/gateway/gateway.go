@@ -17,6 +17,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/gateway/dashboard"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
@@ -76,6 +77,7 @@ func Serve(stop context.Context, n *node.Node) error {
 	g.serveInvalidations(ctx)
 	g.serveQueue(stop)
 	g.takeOver(stop)
+	workerapi.Move.Handle(g.node.Server, g.move)
 	leaderclient.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()
 		g.link.Relay(request, reply)

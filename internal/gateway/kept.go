@@ -13,9 +13,10 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// tenantOf returns the tenant that a run is for, or "" for the caller's own. Changes that the operator applies keep theirs.
+// tenantOf returns the tenant that a run is for, or "" for the caller's own.
+// Changes that the operator applies keep theirs, and so does a snapshot.
 func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
-	source := spec.Apply.GetRun()
+	source := cmp.Or(spec.Apply.GetRun(), spec.FromSnapshot)
 	if !who.operator || spec.Tenant != "" || source == "" {
 		return spec.Tenant, nil
 	}
@@ -29,6 +30,9 @@ func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
 
 // diffKept compares the changes that a run kept with the snapshot that it made them on.
 func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within string, values bool, stream diffStream) error {
+	if end.Receipt.Reason == api.ReasonSnapshot {
+		return invalid("%q is a snapshot: make a dry run from it, and diff that", end.Receipt.Id)
+	}
 	if end.Collected && end.Receipt.ChangesKept {
 		return storeclient.ErrCollected
 	} else if end.KeptChanges == nil {

@@ -59,6 +59,16 @@ func (g *gateway) Close(ctx context.Context, request *api.CloseRequest) (*api.Br
 	return g.drive(ctx, &pb.Drive{Run: request.Id, Call: &pb.Drive_Close{Close: request}})
 }
 
+func (g *gateway) Extend(ctx context.Context, request *api.ExtendRequest) (*api.BranchReply, error) {
+	if request.MoreMs == 0 {
+		return nil, invalid("a branch is extended by 1 ms at least")
+	}
+	if err := checkCall(request.Call); err != nil {
+		return nil, err
+	}
+	return g.drive(ctx, &pb.Drive{Run: request.Id, Call: &pb.Drive_Extend{Extend: request}})
+}
+
 func checkCall(call string) error {
 	if call == "" || len(call) > maxCallLength {
 		return invalid("the field \"call\" must be 1 to %d bytes, and the same only when a request is repeated", maxCallLength)

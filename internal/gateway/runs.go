@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 const (
@@ -81,7 +82,7 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 	seenLater := func(run *api.LiveRun) bool {
 		seen := later[run.Id]
 		later[run.Id] = true
-		return seen || !who.owns(run.Owner()) || run.Summary == bookkeepingSummary
+		return seen || !who.owns(run.Owner()) || isBookkeeping(run.Summary)
 	}
 	list.Live = slices.DeleteFunc(inspected.Runs, func(run *api.LiveRun) bool { return seenLater(run) || !filter.lost(run.Conflicts) })
 	list.Live = list.Live[:min(len(list.Live), filter.limit)]
@@ -116,3 +117,6 @@ func (g *gateway) ListReservations(ctx context.Context, _ *api.Empty) (*api.Rese
 	}
 	return &api.ReservationList{Reservations: inspected.Reservations}, nil
 }
+
+// isBookkeeping tells from a run's summary whether lists of runs leave it out.
+func isBookkeeping(text string) bool { return text == bookkeepingSummary || text == summary.Snapshot }

@@ -54,6 +54,10 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 	switch {
 	case kinds != 1:
 		return invalid("a run needs exactly one of command, inline_script, apply, revert, effects and open")
+	case spec.FromSnapshot != "" && !spec.Open && len(spec.Command) == 0:
+		return invalid("only a command or an open branch can start from a snapshot")
+	case spec.Resume && (len(spec.Command) == 0 || spec.MaxAttempts == 1):
+		return invalid("resume goes with a command that may start again: it needs more than one attempt")
 	case spec.Open && spec.Stdin != nil:
 		return invalid("an open branch has no input: give it to each command")
 	case spec.AutoApply != nil && (len(spec.Command) == 0 || spec.AutoApply.Run != ""):
@@ -72,7 +76,7 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 	if len(spec.Apply.GetImported()) > 0 {
 		return invalid("only a gateway may set apply.imported: use the call Import")
 	}
-	for _, named := range []string{spec.Apply.GetRun(), spec.Revert.GetRun(), spec.Revert.GetTenant()} {
+	for _, named := range []string{spec.Apply.GetRun(), spec.Revert.GetRun(), spec.Revert.GetTenant(), spec.FromSnapshot} {
 		if err := checkRunID(named); named != "" && err != nil {
 			return err
 		}

@@ -112,7 +112,7 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 		run.shownTo = request.Spec.GetTenant()
 	}
 	if request.Spec.GetOpen() {
-		run.open = openbranch.New(request.Spec)
+		run.open = openbranch.New(request.Spec, request.Move != nil)
 		defer run.open.End()
 	}
 	var failed *pb.Executed
@@ -121,7 +121,8 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 	}
 	run.AddWait(waited)
 	if run.open != nil {
-		run.open.Abandon = run.Close
+		run.open.Abandon, run.open.Extend = run.Close, run.Extend
+		defer w.moveWhenStopping(run)()
 	}
 
 	// The run is listed before it is accepted, since a Stop can overtake the sequencer's reply. Of two requests

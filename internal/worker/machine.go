@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/agentserver"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/egress"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
@@ -68,6 +69,8 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	run := m.runner.Run
 	if c.Open != nil {
 		run = m.run.open.Supervising(c.Open, run)
+	} else if c.HasScratch {
+		command.Argv = append([]string{confine.BinaryDir + "/branchyard", "scratch", "restore"}, c.Argv...)
 	}
 	result, err := run(ctx, command)
 	samples.End()

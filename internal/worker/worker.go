@@ -43,6 +43,7 @@ type worker struct {
 	cpu       *cpuShares
 	metrics   *metrics
 	crew      workpool.Crew
+	serving   context.Context // ends when the worker is told to stop
 
 	branchMemory *memorypool.Pool
 	behind       atomic.Bool // new runs have to wait
@@ -54,9 +55,10 @@ type worker struct {
 	live     sync.WaitGroup
 }
 
-// Serve runs a worker until ctx ends. It then takes no more runs, and returns once the live ones have their receipts.
+// Serve runs a worker until ctx ends. It then takes no more runs, moves its open branches to other workers,
+// and returns once the rest have their receipts.
 func Serve(ctx context.Context, n *node.Node) error {
-	w := &worker{node: n, runs: map[string]*liveRun{}, queue: runQueue{runs: map[*queuedRun]struct{}{}}}
+	w := &worker{node: n, serving: ctx, runs: map[string]*liveRun{}, queue: runQueue{runs: map[*queuedRun]struct{}{}}}
 	w.spills.dir, w.spills.fs = filepath.Join(n.Dir, "spill"), vfs.Default
 	if err := os.MkdirAll(w.spills.dir, 0o700); err != nil {
 		return err

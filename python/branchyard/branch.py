@@ -13,6 +13,8 @@ from typing import NamedTuple, Union
 Data = Union[str, bytes]
 Path = Union[str, "os.PathLike[str]"]
 
+PROGRAM = "/.branchyard/bin/branchyard"  # in a sandbox
+
 
 class Info(NamedTuple):
     """A file, link or directory."""
@@ -239,6 +241,20 @@ class Branch:
     def submit_or_refresh(self) -> Refreshed:
         """Declare the work done. If the commit is turned back, this is a refresh; otherwise the program is stopped."""
         return self._refreshed("submit_or_refresh")
+
+    def snapshot(self, keep: Iterable[Path] = ()) -> str:
+        """Save the branch's effects and reads, and some scratch folders. Return an id that other runs can start from.
+
+        Of this run and all of those, at most one lands.
+        """
+        flags = [f"--keep={os.fspath(folder)}" for folder in ([keep] if isinstance(keep, str) else keep)]
+        if not flags:
+            return _text(self._call("snapshot", b"")[0])
+        import subprocess  # most agents never need it, and it would slow their start
+        done = subprocess.run([PROGRAM, "snapshot", *flags], capture_output=True)
+        if done.returncode != 0:
+            raise OSError(_text(done.stderr).strip())
+        return _text(done.stdout).strip()
 
     def expect_repair(self) -> None:
         """Say that the agent will call submit, so that it is not stopped early and run again. Call it first."""

@@ -7,11 +7,11 @@ import contextlib
 import json
 import os
 import secrets
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from .branch import Change, Refreshed, Stale
+from .branch import PROGRAM, Change, Refreshed, Stale
 from .campaign import Campaign, CampaignRun, CampaignStatus, encode_runs
 from .errors import BranchEnded, ClusterError, NeedsRepair, OutcomeUnknown, Refused
 from .execution import Completed, Execution, Listener
@@ -50,20 +50,23 @@ class Run:
 class OpenBranch(Run):
     """A run that is driven from outside. Leaving a `with` block closes it, unless it has ended."""
 
+    # Called by the first command after the branch has moved to another worker, with a notice of what was lost.
+    on_move: Callable[[str], object] | None = None
+
     def exec(self, command: Command, *, stdin: bytes | Iterable[bytes] | None = None,
              on_stdout: Listener | None = None, on_stderr: Listener | None = None) -> Completed:
         """Run a command in the branch's sandbox, once. A stream that has a listener is not collected.
 
         Raises `BranchEnded` if the run ends first. After any other exception, the command is killed.
         """
-        return Execution(self._cluster.call, self.id).run(_argv(command), stdin, on_stdout, on_stderr)
+        return Execution(self._cluster.call, self.id, self.on_move).run(_argv(command), stdin, on_stdout, on_stderr)
 
     def refresh(self) -> Refreshed:
         """Move the branch to the head, and return the change to everything that its commands had read.
 
         That counts as reading it again. The branch keeps its writes, but for those that are marked as dropped.
         """
-        command = ["/.branchyard/bin/branchyard", "refresh"]
+        command = [PROGRAM, "refresh"]
         done = self.exec([*command, "--relayed", "--json"])
         if done.exit_code != 0:
             raise ClusterError("failed_precondition", done.stderr.decode(errors="replace").strip())
@@ -73,6 +76,25 @@ class OpenBranch(Run):
                 self.exec([*command, acknowledgement])
         return Refreshed([Change(*(item[name] for name in Change._fields)) for item in result["stale"]],
                          result["summary"])
+
+    def snapshot(self, keep: Sequence[str] = ()) -> str:
+        """Save the branch's effects and reads, and some scratch folders. Return an id for `from_snapshot`.
+
+        Of this branch and all the runs that start there, at most one lands.
+        """
+        done = self.exec([PROGRAM, "snapshot", *(f"--keep={folder}" for folder in _patterns(keep))])
+        if done.exit_code != 0:
+            raise ClusterError("failed_precondition", done.stderr.decode(errors="replace").strip())
+        return done.stdout.decode().strip()
+
+    def extend(self, seconds: float) -> float:
+        """Add to the branch's time limit, up to its tenant's, and return the new limit."""
+        request = {"id": self.id, "call": secrets.token_hex(12), "moreMs": round(seconds * 1000)}
+        while not (reply := self._cluster.call("Extend", request)):
+            pass
+        if "receipt" in reply:
+            raise BranchEnded(Receipt.from_json(reply["receipt"]))
+        return int(reply["timeoutMs"]) / 1000
 
     def commit(self, message: str = "") -> Receipt:
         """Return the receipt, whatever the outcome, or raise `NeedsRepair` and stay open."""
@@ -132,26 +154,28 @@ class Cluster:
               env: Mapping[str, str] | None = None, stdin: bytes | None = None, timeout: float = 0,
               max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
               socket_only: bool = False, queue: bool = False, auto_apply: bool = False,
-              depends: Sequence[str] = (), check: Command = (), sandbox: Sandbox = Sandbox()) -> Run:
+              depends: Sequence[str] = (), check: Command = (), sandbox: Sandbox = Sandbox(),
+              from_snapshot: str | None = None, resume: bool = False) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
         return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run) | {
             "autoApply": _auto_apply(auto_apply, depends, check),
             "command": _argv(command), "socketOnly": socket_only,
             "stdin": None if stdin is None else base64.b64encode(stdin).decode(),
-        } | sandbox.to_json(), queue)
+        } | sandbox.to_json() | _origin(from_snapshot, resume), queue)
 
     def start_campaign(self, name: str, runs: Iterable[CampaignRun], *, parallel: int | None = None, tenant: str = "",
                        message: str = "", env: Mapping[str, str] | None = None, timeout: float = 0,
                        max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
                        socket_only: bool = False, auto_apply: bool = False, depends: Sequence[str] = (),
-                       check: Command = (), sandbox: Sandbox = Sandbox()) -> Campaign:
+                       check: Command = (), sandbox: Sandbox = Sandbox(), from_snapshot: str | None = None,
+                       resume: bool = False) -> Campaign:
         """Queue those of some runs that a campaign does not have yet: all of them, or none. It is safe to repeat.
 
         The options apply to each run. An error about one run gives its position, counted from 1, as a line number.
         """
         defaults = _agent("", tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
         defaults["autoApply"] = _auto_apply(auto_apply, depends, check)
-        defaults |= sandbox.to_json()
+        defaults |= sandbox.to_json() | _origin(from_snapshot, resume)
         self.call("StartCampaign", {"name": name, "defaults": defaults | {"socketOnly": socket_only},
                                     "linesGzip": encode_runs(runs), "parallel": parallel})
         return self.campaign(name, tenant=tenant)
@@ -167,9 +191,10 @@ class Cluster:
 
     def open(self, *, id: str = "", tenant: str = "", message: str = "", env: Mapping[str, str] | None = None,
              timeout: float = 0, max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (),
-             dry_run: bool = False, sandbox: Sandbox = Sandbox()) -> OpenBranch:
+             dry_run: bool = False, sandbox: Sandbox = Sandbox(), from_snapshot: str | None = None) -> OpenBranch:
         """Start a run that waits for commands. Opening an id again returns the same branch."""
         spec = _agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
+        spec |= _origin(from_snapshot, False)
         return OpenBranch(self, self._start(spec | sandbox.to_json() | {"open": True}).id)
 
     def apply(self, run: str, *, id: str = "", tenant: str = "", message: str = "",
@@ -226,6 +251,12 @@ def _auto_apply(wanted: bool, depends: Sequence[str], check: Command) -> dict[st
     if (depends or check) and not wanted:
         raise ValueError("check and depends go with auto_apply")
     return {"depends": _patterns(depends), "check": _argv(check)} if wanted else None
+
+
+def _origin(snapshot: str | None, resume: bool) -> dict[str, Any]:
+    if snapshot == "":
+        raise ValueError("from_snapshot is empty")
+    return {name: value for name, value in [("fromSnapshot", snapshot), ("resume", resume)] if value}
 
 
 def _argv(command: Command) -> list[str]:

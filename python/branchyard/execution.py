@@ -30,9 +30,10 @@ class Completed:
 class Execution:
     """Every call names the command by one random id and counts its bytes, so a call that is repeated does nothing."""
 
-    def __init__(self, call: Callable[[str, dict[str, Any]], Any], run: str) -> None:
+    def __init__(self, call: Callable[[str, dict[str, Any]], Any], run: str,
+                 on_move: Callable[[str], object] | None = None) -> None:
         self._call, self._names = call, {"id": run, "call": secrets.token_hex(12)}
-        self._taken = 0
+        self._taken, self._on_move = 0, on_move
         self._input_error: Exception | None = None
 
     def run(self, argv: list[str], stdin: bytes | Iterable[bytes] | None, on_stdout: Listener | None,
@@ -49,6 +50,9 @@ class Execution:
                     "command": [] if received else argv, "hasInput": stdin is not None, "received": received})
                 if "receipt" in reply:
                     raise BranchEnded(Receipt.from_json(reply["receipt"]))
+                if "moved" in reply and self._on_move:
+                    self._on_move(reply["moved"])
+                    self._on_move = None
                 for frame in reply.get("output", []):
                     data = base64.b64decode(frame["data"])
                     received += len(data)

@@ -97,10 +97,6 @@ func (s *simulation) awaitTurn(ctx context.Context, ready func(wake func()) bool
 	return context.Cause(ctx)
 }
 
-func (runMachine) Run(context.Context, *lifecycle.Command) (lifecycle.Exit, error) {
-	return lifecycle.Exit{}, errNotSimulated
-}
-
 func (runMachine) NewCheckCache(*api.Tenant, string) (lifecycle.CheckCache, error) {
 	return nil, errNotSimulated
 }

@@ -3,12 +3,14 @@ package sim
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -28,6 +30,8 @@ const (
 	UnfencedWorker Bug = "an unfenced worker"
 	// UnfencedRestart lets a lost worker commit a run that has started again on another.
 	UnfencedRestart Bug = "a lost worker that commits a restarted run"
+	// UnreadFamilyMarker leaves the marker of a snapshot's family out of validation.
+	UnreadFamilyMarker Bug = "landing a snapshot without validating its marker"
 	// VoteAfterRestore has a restarted sequencer vote at once.
 	VoteAfterRestore Bug = "voting straight after a restore"
 	// UnfencedOrders has gateways leave the fence off an operator's calls.
@@ -126,6 +130,15 @@ func (b Bug) tamper(node string, request *pb.Request, a *auditor, sequence func(
 		request = request.CloneVT()
 		commit := request.GetSubmit().Commit
 		commit.Reads = slices.DeleteFunc(commit.Reads, func(key keys.Key) bool { return key == keys.Names("queue") || key == keys.Names("cells") })
+	}
+	if b == UnreadFamilyMarker && submit != nil {
+		request = request.CloneVT()
+		commit := request.GetSubmit().Commit
+		for _, m := range commit.Mutations {
+			if strings.HasPrefix(m.Key, builtin.FamilyMarker("")) {
+				commit.Reads = slices.DeleteFunc(commit.Reads, func(key keys.Key) bool { return key == keys.Context(m.Key) })
+			}
+		}
 	}
 	response, err := sequence(request)
 	if heir := a.attempts[request.Attempt.GetRun()]; b == UnfencedRestart && heir.GetSerial() > request.Attempt.GetSerial() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -255,7 +256,9 @@ func (f finalState) Context(version uint64) (map[string]string, error) {
 	entries, err := f.at(version).keys(forever, pb.Space_CONTEXT, "", true)
 	values := map[string]string{}
 	for _, entry := range entries {
-		values[entry.Name] = string(entry.Content)
+		if !strings.HasPrefix(entry.Name, access.MarkerPrefix) { // no client sees those
+			values[entry.Name] = string(entry.Content)
+		}
 	}
 	return values, err
 }

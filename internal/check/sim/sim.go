@@ -72,6 +72,11 @@ const (
 	PacedAndStale    Event = "paced commit went stale"
 	PacedAcrossTerms Event = "paced commit landed under another leader"
 	Yielded          Event = "holder yielded to another tenant"
+
+	SnapshotLanded   Event = "run landed from a snapshot"
+	SnapshotWasStale Event = "run ended for its snapshot's stale read"
+	FamilyHadLanded  Event = "run ended since another had landed its snapshot"
+	BranchMoved      Event = "open branch left its worker"
 )
 
 // Events returns all that a simulation can count.
@@ -81,6 +86,7 @@ func Events() []Event {
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
 		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank, ZoneLost, NodeExcluded,
 		Queued, Shed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
+		SnapshotLanded, SnapshotWasStale, FamilyHadLanded, BranchMoved,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)
@@ -140,6 +146,7 @@ type simulation struct {
 	link       *link // the client's
 
 	workload    workload
+	families    map[string]*family // by run
 	faults      faults
 	auditor     auditor
 	ledgerAudit ledgerAudit
@@ -154,7 +161,7 @@ type simulation struct {
 // Run simulates one seed. An error is a broken promise, a panic or a stall.
 func Run(options Options) (result Result, err error) {
 	s := &simulation{World: world.New(options.Seed, options.Story), Options: options, Events: map[Event]int{}, auditor: newAuditor()}
-	s.ledgerAudit = newLedgerAudit()
+	s.ledgerAudit, s.families = newLedgerAudit(), map[string]*family{}
 	s.shares = shareWatch{map[string]uint64{}, map[string]began{}, func() {}}
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -101,6 +101,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		IgnoreListings:        {anyStory, "what it saw is not the state"},
 		UnfencedWorker:        {anyStory, "got a second receipt"},
 		UnfencedRestart:       {lostWorkerReturns, "committed by a worker that had lost it"},
+		UnreadFamilyMarker:    {familiesRace, "landed twice"},
 		VoteAfterRestore:      {witnessRestored, forked},
 		LateFirstHeartbeat:    {anyStory, "took effect late: .* earlier incarnation"},
 		UnfencedOrders:        {ordersUndone, "took effect late: .* no such call"},

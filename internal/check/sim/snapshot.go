@@ -174,15 +174,20 @@ func (r reader) receipt(ctx context.Context, run string, index uint64) (*pb.Rece
 }
 
 // output returns an ended run's output, which is smaller than a page.
+func (r reader) runBody(ctx context.Context, run string, body *pb.Body) ([]byte, error) {
+	if body.GetSerial() == 0 {
+		return body.GetInline(), nil
+	}
+	shard := storeapi.ShardOf(pb.Space_CONTEXT, run, r.shards())
+	request := &pb.ReadRequest{Shard: uint32(shard), Body: body, Length: storeapi.PageSize}
+	reply, err := ask(ctx, r, shard, (*replica.Replica).Read, request)
+	return reply.GetData(), err
+}
+
 func (r reader) output(ctx context.Context, end *pb.End) (*pb.Output, error) {
-	data := end.Output.GetInline()
-	if end.Output.GetSerial() != 0 {
-		shard := storeapi.ShardOf(pb.Space_CONTEXT, end.Receipt.Id, r.shards())
-		reply, err := ask(ctx, r, shard, (*replica.Replica).Read, &pb.ReadRequest{Shard: uint32(shard), Body: end.Output, Length: storeapi.PageSize})
-		if err != nil {
-			return nil, err
-		}
-		data = reply.Data
+	data, err := r.runBody(ctx, end.Receipt.Id, end.Output)
+	if err != nil {
+		return nil, err
 	}
 	output := new(pb.Output)
 	return output, output.UnmarshalVT(data)

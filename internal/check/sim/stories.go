@@ -33,6 +33,7 @@ const (
 	floodIsPaced
 	floodYields
 	zoneIsLost
+	familiesRace
 	storyCount
 	storyCycle = 24
 )
@@ -60,6 +61,7 @@ func (s *simulation) startStory() {
 		floodIsPaced:      s.killWhilePacing,
 		floodYields:       s.killWhileHoldersYield,
 		zoneIsLost:        s.loseZone,
+		familiesRace:      s.raceFamilies,
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {

@@ -130,6 +130,11 @@ func (n *workerNode) Receipt(ctx context.Context, _, run string, index uint64) (
 	return reply.GetEnd(), reply.GetIndex(), err
 }
 
+// RunBody implements lifecycle.Stores.
+func (n *workerNode) RunBody(ctx context.Context, _, run string, body *pb.Body) ([]byte, error) {
+	return n.link.at(0).runBody(ctx, run, body)
+}
+
 // Commits implements lifecycle.Stores.
 func (n *workerNode) Commits(ctx context.Context, _ string, first, last uint64) iter.Seq2[*pb.End, error] {
 	return func(yield func(*pb.End, error) bool) {

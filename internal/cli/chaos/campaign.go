@@ -52,6 +52,7 @@ type queuedLoad struct {
 	random   *rand.Rand
 	runs     []client.CampaignRun
 	singles  []string
+	families []*family
 	failing  map[string]bool
 }
 
@@ -81,7 +82,7 @@ func (l *queuedLoad) offer(ctx context.Context, groups [][]*Fault, report *Campa
 	l.ctx, l.start = ctx, time.Now()
 	enough, stop := context.WithCancel(ctx)
 	var senders sync.WaitGroup
-	for _, step := range []func(){l.topUp, l.queueSingle, l.pulse} {
+	for _, step := range []func(){l.topUp, l.queueSingle, l.startFamily, l.pulse} {
 		senders.Go(func() {
 			for enough.Err() == nil && l.sleep(pulseInterval) == nil {
 				step()
@@ -206,6 +207,9 @@ func (l *queuedLoad) judge(ctx context.Context, report *CampaignReport) error {
 		if problem := l.judgeRun(run, receipts, landed[run.ID], report.Faults); problem != "" {
 			report.add("%s %s: %v", run.ID, problem, receipts[run.ID])
 		}
+	}
+	for _, f := range l.families {
+		l.judgeFamily(waiting, f, report)
 	}
 	verified, err := l.client.Verify(ctx)
 	if err == nil && !verified.Ok {

@@ -70,7 +70,8 @@ The cluster has three zones. With --stores 6, a lost zone's shards have somewher
 	flags.StringSliceVar(&options.Only, "only", nil, "faults, actions or targets to choose from, separated by commas")
 	flags.IntVar(&options.Count, "faults", 0, "how many faults to inject (default: each once)")
 	flags.BoolVar(&options.Overlap, "overlap", false, "strike up to one node of each role at once")
-	flags.BoolVar(&queued, "campaign", false, "load it with a campaign and queued runs instead, and check that each lands once")
+	flags.BoolVar(&queued, "campaign", false,
+		"load it with a campaign, queued runs and snapshots instead, and check that each lands once")
 	flags.Float64Var(&options.Scale, "scale", 0.005, "tidewater's scale")
 	flags.Float64Var(&options.Pace, "pace", 1, "multiplies think times, so that the last runs end sooner")
 	flags.StringVar(&options.Agents, "agents", bench.Process, "process or inline")

@@ -23,6 +23,9 @@ var (
 	Await = rpc.Method[pb.Await, pb.Executed]{ID: 68, Name: "worker.await"}
 	// Drive makes a call to an open branch.
 	Drive = rpc.Method[pb.Drive, pb.Driven]{ID: 67, Name: "worker.drive"}
+	// Move goes from a worker that is stopping to a gateway, which gives the open branch to another.
+	// A request with no move only asks whether there is another.
+	Move = rpc.Method[pb.Execute, pb.Executed]{ID: 86, Name: "gateway.move", From: []string{"worker"}}
 	// Queued lists or kills the runs that wait for their turn.
 	Queued = rpc.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
 	// MailboxUsers tells what a new leader has forgotten.

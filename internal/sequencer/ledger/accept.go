@@ -37,6 +37,8 @@ func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
 		case r.orphaned && accept.Restart && accept.Digest == r.Digest,
 			r.Try > 0 && accept.Try > r.Try && accept.Digest == r.Digest:
 			return rm.restart(r, c)
+		case r.mayMove(accept.Move):
+			return rm.move(r, c)
 		}
 		return &pb.Response{Status: pb.Response_DUPLICATE, Runs: []*api.LiveRun{describe(r)}}
 	}
@@ -134,7 +136,7 @@ func (rm *runManager) admit(t *tenant, accept *pb.Accept) *pb.Response {
 		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
 	case t.live-t.bookkeeping >= liveRuns && !killed:
 		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
-	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && !accept.Bookkeeping:
+	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && (!accept.Bookkeeping || accept.NeedsBytes):
 		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history and %d of output and kept changes, and may add %d in all",
 			t.Name, t.bytes, t.attached.bytes, t.MaxBytes))
 	case rm.nodes.diskLow != "":
@@ -150,7 +152,7 @@ func (sc *scheduler) started(r *run) *pb.Response {
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
 	start.Interruptions = r.began.GetInterruptions()
-	start.ByAge, response.Start = r.began.GetByAge(), start
+	start.ByAge, start.Snapshot, response.Start = r.began.GetByAge(), r.Snapshot, start
 	sc.advise(start)
 	return response
 }

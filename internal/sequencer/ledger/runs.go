@@ -134,6 +134,10 @@ func (s *State) applyBegan(began *pb.Began) {
 
 func (s *State) applyHeld(held *pb.Held) {
 	r := s.runs.logged(held.Serial)
+	if held.Amended != nil {
+		s.applyAmended(r, held.Amended)
+		return
+	}
 	s.reservations.Hold(r.reserver(), held.Shared, held.Exclusive)
 	r.heldNames = append(r.heldNames, held.Names...)
 }

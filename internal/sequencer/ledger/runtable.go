@@ -95,6 +95,12 @@ func (t *runTable) add(r *run) {
 	t.counts[number], t.count, t.nextSerial = t.counts[number]+1, t.count+1, r.Serial+1
 }
 
+// setNode is for a run whose node may have changed.
+func (t *runTable) setNode(r *run) {
+	r.nodeHash = uint32(hashID(r.Node))
+	t.pages[r.Serial/pageRuns-t.firstPage].nodes[r.Serial%pageRuns] = r.nodeHash
+}
+
 func (p *idPart) add(r *run) {
 	// Most chains are empty, so that looking for a new id seldom touches a run.
 	if p.count*4 >= len(p.chains) {

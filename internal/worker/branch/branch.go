@@ -55,6 +55,8 @@ type Options struct {
 	Tenants map[string]*api.Tenant
 	// UsesMailbox, if set, hears of each of Effects.OwnMailboxes when it is first used.
 	UsesMailbox func(ctx context.Context, name string) error
+	// Resumes says that the branch will be loaded from a saved one, which may be older than the leader remembers.
+	Resumes bool
 	// DryRun says that the branch will not be submitted.
 	DryRun bool
 	// RunsChecks says that the checks of merge rules will be run. Otherwise files under those rules do not merge.

@@ -168,6 +168,9 @@ func (b *Branch) check() error {
 	if err != nil {
 		return b.judgeFailed(err)
 	}
+	if b.options.Resumes && b.guard.pinned && !b.guard.StopEarly {
+		return nil // no verdict would change anything, and old reads are costly to judge
+	}
 	if stale, err = b.judgeSearches(head, stale); err != nil {
 		return err
 	}

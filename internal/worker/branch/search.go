@@ -266,8 +266,9 @@ func (b *Branch) scopeKeys() (scope []keys.Key) {
 // judgeSearches takes the sequencer's news of the served keys, scopes included. It leaves those out, and adds
 // the searches whose results differ at head.
 func (b *Branch) judgeSearches(head uint64, stale []*pb.Stale) ([]*pb.Stale, error) {
-	if len(b.searches) == 0 {
-		return stale, nil
+	stale, err := b.judgeOldReads(head, stale)
+	if len(b.searches) == 0 || err != nil {
+		return stale, err
 	}
 	changed := map[keys.Key]bool{}
 	for _, s := range stale {

@@ -51,6 +51,11 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	if err != nil {
 		return err
 	}
+	if kept.Family != "" {
+		if err := j.claim(FamilyMarker(kept.Family), landedFamily); err != nil {
+			return err
+		}
+	}
 	j.Message, j.Author = end.Receipt.Message, end.Receipt.Author
 	return j.redoUnlessChanged(ctx, kept, apply.Depends)
 }

@@ -22,6 +22,14 @@ func appliedMarker(end *pb.End) string {
 	return fmt.Sprintf("%sapplied/%d", access.MarkerPrefix, end.Serial)
 }
 
+// FamilyMarker is set by the one commit of the runs that share a snapshot.
+func FamilyMarker(family string) string { return access.MarkerPrefix + "landed/" + family }
+
+const landedFamily = "landed the work of this snapshot"
+
+// FamilyLanded is the error of a run that finds its family's marker set by another.
+func FamilyLanded(by string) error { return alreadyDone(by, landedFamily) }
+
 func revertedMarker(version uint64) string {
 	return fmt.Sprintf("%sreverted/%d", access.MarkerPrefix, version)
 }

@@ -22,6 +22,9 @@ func (s *session) runAgent() error {
 	}
 	s.ownMessage.Store("")
 	s.author.Store("")
+	if err := s.restore(); err != nil {
+		return err
+	}
 	switch {
 	case s.script != nil:
 		s.stopAgent = func() {} // a script returns by itself once it has submitted
@@ -83,6 +86,10 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	} else if s.spec.SocketOnly {
 		command.Mount = nil
 	}
+	if isAgent && s.origin.current != "" {
+		command.Env = append(command.Env, agent.SnapshotVariable+"="+s.origin.current)
+	}
+	command.HasScratch = len(s.start.scratch) > 0
 	if s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command) {
 		command.Open, command.Socket = &Open{s}, openSocket{socket{s.branch, s}}
 	}

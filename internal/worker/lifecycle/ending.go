@@ -136,7 +136,10 @@ func (s *session) keeping(e *ending) error {
 			return err
 		}
 	}
-	kept, err := (&pb.Kept{Format: builtin.KeptFormat, Fork: s.effects.Fork, Mutations: s.effects.Mutations, OwnMailboxes: s.effects.OwnMailboxes}).MarshalVT()
+	kept, err := (&pb.Kept{
+		Format: builtin.KeptFormat, Fork: s.effects.Fork, Mutations: s.effects.Mutations,
+		OwnMailboxes: s.effects.OwnMailboxes, Family: s.family.String(),
+	}).MarshalVT()
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ func (r *Run) finish(why error) error {
 	switch {
 	case r.concluded(why) == nil:
 		return nil // the sequencer has ended it
-	case r.lease.Err() != nil:
+	case r.lease.Err() != nil, errors.Is(context.Cause(r.ctx), errMoved):
 		return errFenced
 	case r.ctx.Err() != nil:
 		why = context.Cause(r.ctx)

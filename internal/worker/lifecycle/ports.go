@@ -115,6 +115,8 @@ type Command struct {
 	Socket Socket
 	// Cache is set for a check.
 	Cache CheckCache
+	// HasScratch says that the socket has folders to put in the sandbox first.
+	HasScratch bool
 	// Open is set if the program is the supervisor of an open branch.
 	Open *Open
 	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.

@@ -20,6 +20,9 @@ const namedConflicts = 16
 
 // prepare readies the first attempt on this worker. An acceptance starts it, unless the run reserves files or restarts.
 func (r *Run) prepare() error {
+	if r.request.Move != nil { // its attempt goes on
+		return nil
+	}
 	if err := r.mayAutoApply(); err != nil {
 		return err
 	}
@@ -83,6 +86,9 @@ func (s *session) endAttempt(conflict *branch.Conflict, repair bool) (*pb.Retry,
 	conflicts, err := s.nameConflicts(conflict.Stale, names)
 	if err != nil {
 		return nil, err
+	}
+	if err := s.checkSnapshotConflict(conflict.Stale, conflicts, repair); err != nil {
+		return nil, s.noteFork(err)
 	}
 	if s.lastAttempt() {
 		return nil, s.noteFork(s.outOfAttempts(conflicts))

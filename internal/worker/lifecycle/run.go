@@ -54,6 +54,10 @@ type Run struct {
 	tally         tally
 	slack         batching.SlackBudget
 	chunks        atomic.Uint32 // logged so far
+	family        family
+	snapshotIDs   snapshotIDs
+	moves         atomic.Uint32 // tried so far, on any worker
+	extendedLimit atomic.Int64  // the time limit, once it has been extended
 
 	// Only whoever drives the run uses the rest.
 	footprint reservation.Footprint
@@ -61,6 +65,7 @@ type Run struct {
 	refreshed uint32 // likewise
 	ordinal   uint32 // of the last body staged
 	staged    staging
+	origin    origin
 	fork      uint64 // what the last attempt saw
 	// interruption is what the next attempt must wait out.
 	interruption *interruption
@@ -172,7 +177,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
 		Summary: summary.Of(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
 		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
-		Operators: r.request.Operator && len(r.spec.Effects) > 0,
+		Operators: r.request.Operator && len(r.spec.Effects) > 0, Move: r.request.Move,
 	})
 	if err != nil {
 		return fenced(err)
@@ -186,6 +191,8 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	r.tenants = settings.Tenants
 	r.Output.hide(secrets.Of(r.tenant))
 	r.slack.Start(r.host.Clock.Now())
+	r.snapshotIDs.nonce = nonce
+	r.noteOrigin(verdict.Start)
 	r.begin(verdict, nil)
 	return nil
 }
@@ -198,6 +205,9 @@ func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
 }
 
 func (r *Run) timeLimit() time.Duration {
+	if extended := r.extendedLimit.Load(); extended > 0 {
+		return time.Duration(extended)
+	}
 	limit := cmp.Or(time.Duration(r.spec.TimeoutMs)*time.Millisecond, limits.DefaultTimeout)
 	return min(limit, limits.MaxTimeout, cmp.Or(time.Duration(r.tenant.GetMaxTimeoutMs())*time.Millisecond, limit))
 }
@@ -213,7 +223,7 @@ func (r *Run) fewerAttempts() uint32 {
 // lastAttempt reports whether a conflict would end the run.
 func (r *Run) lastAttempt() bool {
 	usual := limits.Attempts + r.attempt.Load().Interruptions
-	if r.request.Restart {
+	if r.request.Restart && r.request.Move == nil {
 		usual++
 	}
 	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= cmp.Or(r.fewerAttempts(), usual)

@@ -55,6 +55,7 @@ type session struct {
 	unheard    atomic.Bool // the branch has started again, and the agent does not know
 	began      uint32      // the attempt in which the agent started
 
+	start      start
 	deliveries deliveries
 	// steering is held by a refresh, and by an open branch's commit, which may come at the same time.
 	steering sync.Locker
@@ -88,6 +89,7 @@ func (r *Run) play() error {
 		r.counted = map[keys.Key]struct{}{}
 	}
 	options.Guard, options.Counted = s.guard(), r.counted
+	options.Resumes = r.nextSnapshot() != ""
 	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
 	defer s.branch.Close()
 	s.watch.start(s)

@@ -71,6 +71,9 @@ func (s *session) submit(staged func()) error {
 	if submit.OwnMailboxes = effects.OwnMailboxes; !s.unbound() {
 		submit.Permit = &pb.Permit{Reviewed: s.request.Reviewed || s.request.Operator, PassedCheck: s.requiredCheck, WritePrefixes: effects.WritePrefixes}
 	}
+	if err := s.claimFamily(submit.Commit); err != nil {
+		return err
+	}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
 	sent := s.host.Clock.Now()
@@ -86,7 +89,14 @@ func (s *session) submit(staged func()) error {
 		return s.concluded(err)
 	}
 	s.waitedSince(sent) // it may have been parked, which only a commit that lands reports as that
-	return &branch.Conflict{Stale: response.Stale}
+	if err := s.checkNotLanded(response.Head); err != nil {
+		return err
+	}
+	stale, err := s.branch.Narrow(response.Head, response.Stale)
+	if err != nil {
+		return err
+	}
+	return &branch.Conflict{Stale: stale}
 }
 
 // placeContents is place for each file of some effects. A chunk can hold no deltas.
@@ -165,10 +175,11 @@ func (r *Run) newReceipt() *api.Receipt {
 	author, _ := r.author.Load().(string)
 	return &api.Receipt{
 		Author:  r.Output.secrets.Mask(author),
-		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.applying().GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
-		Refreshes: r.refreshed,
-		WaitedUs:  uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
-		CpuUs:     uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
+		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.applying().GetRun(),
+		Repairs: r.repairs + r.origin.repairs, ReadHistory: r.readHistory.Load(),
+		Refreshes: r.refreshed, FromSnapshot: r.origin.current,
+		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
+		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	hold = 5 * time.Second
 	// maxCalls bounds the commands of one branch, and its requests to commit. Each is remembered until the run ends.
 	maxCalls = 1 << 16
+
+	program = confine.BinaryDir + "/branchyard"
 )
 
 // ErrEnded means that the run is over.
@@ -32,6 +34,8 @@ var ErrEnded = errors.New("the run has ended")
 type Branch struct {
 	// Abandon ends the run as closed, while it has no supervisor to do that. It is set before the first call.
 	Abandon func()
+	// Extend adds to the run's time limit. It is set before the first call.
+	Extend func(ctx context.Context, more time.Duration) (time.Duration, error)
 
 	mu      sync.Mutex
 	changed chan struct{} // closed, and replaced, whenever a field changes
@@ -50,6 +54,14 @@ type Branch struct {
 	worked        bool // a command has started since the branch was last fresh
 	untold        bool // no reply has carried the latest conflict
 	closed, ended bool
+
+	began      bool              // it has had a supervisor
+	extensions map[string]uint32 // the limit that each call gave, in milliseconds
+	extending  bool
+
+	move       *move
+	moving     bool   // it is on its way from or to another worker, and answers no call
+	moveNotice string // for the next command's caller
 }
 
 // A commit is one request to commit, which any number of calls may wait for.
@@ -59,12 +71,15 @@ type commit struct {
 }
 
 // New returns the branch for a run, and makes the supervisor that run's agent.
-func New(spec *api.RunSpec) *Branch {
-	spec.Command = []string{confine.BinaryDir + "/branchyard", supervisor.Command}
+func New(spec *api.RunSpec, movesHere bool) *Branch {
+	spec.Command = []string{program, supervisor.Command}
 	if len(spec.RepairCommand) == 0 {
 		spec.RepairCommand = spec.Command
 	}
-	return &Branch{changed: make(chan struct{}), commands: map[string]*command{}, commits: map[string]*commit{}}
+	return &Branch{
+		changed: make(chan struct{}), commands: map[string]*command{}, commits: map[string]*commit{},
+		extensions: map[string]uint32{}, moving: movesHere,
+	}
 }
 
 // End answers every call with ErrEnded.
@@ -76,7 +91,11 @@ func (b *Branch) Drive(ctx context.Context, request *pb.Drive) (reply *api.Branc
 	defer cancel()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	here := func() bool { return !b.moving }
 	switch reply = new(api.BranchReply); {
+	case !b.await(ctx, here):
+	case request.GetExtend() != nil:
+		err = b.extend(ctx, request.GetExtend(), reply)
 	case request.GetExec() != nil:
 		err = b.exec(ctx, request.GetExec(), reply)
 	case request.GetInput() != nil:
@@ -89,6 +108,9 @@ func (b *Branch) Drive(ctx context.Context, request *pb.Drive) (reply *api.Branc
 		}
 		b.notify()
 		b.await(ctx, func() bool { return false })
+	}
+	if !b.await(ctx, here) { // the next worker may know nothing of what the reply says
+		reply, err = new(api.BranchReply), nil
 	}
 	if b.ended {
 		return nil, ErrEnded

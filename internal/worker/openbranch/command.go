@@ -31,7 +31,8 @@ var (
 type command struct {
 	process  *process // nil once it has exited
 	exitCode int32
-	cutOff   bool // it ended with its sandbox, and has no exit code
+	cutOff   error  // set if it ended with its sandbox, and has no exit code
+	moved    string // see api.BranchReply
 	output   backlog
 }
 
@@ -48,7 +49,7 @@ type process struct {
 }
 
 func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, reply *api.BranchReply) error {
-	ready := func() bool { return b.commands[request.Call] != nil || b.link != nil && b.pending == nil && !b.closed }
+	ready := func() bool { return b.commands[request.Call] != nil || b.takesCommands() }
 	if !b.await(ctx, ready) {
 		return nil
 	}
@@ -66,14 +67,19 @@ func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, reply *api.
 	if !c.output.holds(request.Received) {
 		return fmt.Errorf("the branch has the command's output from byte %d to %d, not from %d", c.output.start, c.output.end, request.Received)
 	}
+	reply.Moved = c.moved
 	switch reply.Output = c.output.from(request.Received); {
 	case c.process != nil:
-	case !c.cutOff:
+	case c.cutOff == nil:
 		reply.ExitCode = new(c.exitCode)
 	case len(reply.Output) == 0 && b.await(ctx, func() bool { return b.link != nil && b.link.ctx.Err() == nil }): // or else the run ends
-		return errCutOff
+		return c.cutOff
 	}
 	return nil
+}
+
+func (b *Branch) takesCommands() bool {
+	return b.link != nil && b.pending == nil && b.move == nil && !b.moving && !b.closed
 }
 
 func (b *Branch) start(request *api.ExecRequest) error {
@@ -95,6 +101,7 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	}
 	p := &process{pipes: pipes}
 	c.process, b.commands[request.Call], b.worked, b.unrepaired = p, c, true, false
+	c.moved, b.moveNotice = b.moveNotice, ""
 	l.piped++
 	l.working.Go(func() {
 		defer b.update(func() { l.piped-- })
@@ -136,7 +143,10 @@ func (b *Branch) exit(c *command) {
 	if c.exitCode = killedCode; c.process.code != nil {
 		c.exitCode = *c.process.code
 	}
-	c.cutOff, c.process = c.process.code == nil && !c.process.killed, nil
+	if c.process.code == nil && !c.process.killed {
+		c.cutOff = errCutOff
+	}
+	c.process = nil
 	b.exited, b.unread = append(b.exited, c), b.unread+c.output.size()
 	for b.unread > maxPiped*window {
 		oldest := &b.exited[0].output

@@ -76,16 +76,28 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 		l.working.Wait()
 	}()
 
+	if l.open.HasScratch() {
+		b.runOwn(l, l.log[0], "scratch", "restore") // the log has any error
+	}
+
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if conflict := l.open.Inherited(); conflict != nil {
+	if move := l.open.Arrival(); move != nil {
+		b.arrive(move)
+	} else if conflict := l.open.Inherited(); conflict != nil {
 		b.lose(conflict)
 	} else if b.worked {
 		b.lose(&api.BranchConflict{Restarted: true})
 	}
-	b.link = l
+	b.link, b.began = l, true
 	b.notify()
-	for b.await(l.ctx, func() bool { return b.pending != nil || b.closed }) && l.ctx.Err() == nil {
+	for b.await(l.ctx, b.hasOrder) && l.ctx.Err() == nil {
+		if b.pending == nil && !b.closed {
+			if b.leave(l) {
+				b.await(l.ctx, func() bool { return false })
+			}
+			continue
+		}
 		if b.pending == nil {
 			l.stop()
 			return true
@@ -102,6 +114,10 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 		b.lose(conflict)
 	}
 	return false
+}
+
+func (b *Branch) hasOrder() bool {
+	return b.pending != nil || b.closed || b.move != nil && !b.extending
 }
 
 // listen hears of commands' exits, until the connection ends or has anything else.

@@ -26,6 +26,9 @@ const (
 	ReceiptSize = 8 << 20  // what a worker may put in a receipt
 )
 
+// SnapshotBytes bounds a snapshot with its scratch folders, which is held in memory to store and to load.
+const SnapshotBytes = 256 << 20
+
 // Counts.
 const (
 	CommitPaths     = 100_000 // mutations in one commit or chunk

@@ -363,7 +363,12 @@ type Accepted struct {
 	// See Accept. It does not count toward the quota of live runs.
 	Bookkeeping bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
 	// See Accept.
-	Try           uint32 `protobuf:"varint,160,opt,name=try,proto3" json:"try,omitempty"`
+	Try uint32 `protobuf:"varint,160,opt,name=try,proto3" json:"try,omitempty"`
+	// The id of the run's last snapshot that the leader was told of, and that snapshot's serial.
+	Snapshot       string `protobuf:"bytes,130,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	SnapshotSerial uint64 `protobuf:"varint,131,opt,name=snapshot_serial,json=snapshotSerial,proto3" json:"snapshot_serial,omitempty"`
+	// No Move with this number or a lower one takes effect.
+	ClosedMove    uint32 `protobuf:"varint,132,opt,name=closed_move,json=closedMove,proto3" json:"closed_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +525,27 @@ func (x *Accepted) GetBookkeeping() bool {
 func (x *Accepted) GetTry() uint32 {
 	if x != nil {
 		return x.Try
+	}
+	return 0
+}
+
+func (x *Accepted) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Accepted) GetSnapshotSerial() uint64 {
+	if x != nil {
+		return x.SnapshotSerial
+	}
+	return 0
+}
+
+func (x *Accepted) GetClosedMove() uint32 {
+	if x != nil {
+		return x.ClosedMove
 	}
 	return 0
 }
@@ -799,11 +825,14 @@ func (x *Began) GetInterruptions() uint32 {
 
 // Held adds keys to what a run's attempt holds.
 type Held struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Shared        []uint64               `protobuf:"fixed64,2,rep,packed,name=shared,proto3" json:"shared,omitempty"`
-	Exclusive     []uint64               `protobuf:"fixed64,3,rep,packed,name=exclusive,proto3" json:"exclusive,omitempty"`
-	Names         []string               `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Shared    []uint64               `protobuf:"fixed64,2,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	Exclusive []uint64               `protobuf:"fixed64,3,rep,packed,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Names     []string               `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	// Takes the place of the run's acceptance, in a record with no keys.
+	// It is no record of its own, since a voter of release 0.3 stops at a kind that it does not know.
+	Amended       *Accepted `protobuf:"bytes,130,opt,name=amended,proto3" json:"amended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +891,13 @@ func (x *Held) GetExclusive() []uint64 {
 func (x *Held) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *Held) GetAmended() *Accepted {
+	if x != nil {
+		return x.Amended
 	}
 	return nil
 }
@@ -1736,7 +1772,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xf6\x03\n" +
+	"\x04kind\"\xdf\x04\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1759,7 +1795,11 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12 \n" +
 	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12\x11\n" +
-	"\x03try\x18\xa0\x01 \x01(\rR\x03try\"\"\n" +
+	"\x03try\x18\xa0\x01 \x01(\rR\x03try\x12\x1b\n" +
+	"\bsnapshot\x18\x82\x01 \x01(\tR\bsnapshot\x12(\n" +
+	"\x0fsnapshot_serial\x18\x83\x01 \x01(\x04R\x0esnapshotSerial\x12 \n" +
+	"\vclosed_move\x18\x84\x01 \x01(\rR\n" +
+	"closedMove\"\"\n" +
 	"\bOrphaned\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\"]\n" +
 	"\tRestarted\x12\x16\n" +
@@ -1778,12 +1818,13 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\fholds_writes\x18\a \x01(\bR\vholdsWrites\x12\x15\n" +
 	"\x06by_age\x18\x1e \x01(\bR\x05byAge\x12+\n" +
 	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\x12%\n" +
-	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\"j\n" +
+	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\"\xa3\x01\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +
 	"\texclusive\x18\x03 \x03(\x06R\texclusive\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"e\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\x127\n" +
+	"\aamended\x18\x82\x01 \x01(\v2\x1c.branchyard.cluster.AcceptedR\aamended\"e\n" +
 	"\bBreached\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
@@ -1922,27 +1963,28 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	4,  // 12: branchyard.cluster.Record.restarted:type_name -> branchyard.cluster.Restarted
 	2,  // 13: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
 	20, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	10, // 15: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
-	21, // 16: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	22, // 17: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	23, // 18: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	24, // 19: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
-	9,  // 20: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	25, // 21: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	16, // 22: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	12, // 23: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	2,  // 24: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 25: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	20, // 26: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 27: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 28: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	15, // 29: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	17, // 30: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	2,  // 15: branchyard.cluster.Held.amended:type_name -> branchyard.cluster.Accepted
+	10, // 16: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
+	21, // 17: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	22, // 18: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	23, // 19: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	24, // 20: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
+	9,  // 21: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	25, // 22: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	16, // 23: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	12, // 24: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	2,  // 25: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 26: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	20, // 27: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 28: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 29: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	15, // 30: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	17, // 31: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }

@@ -886,6 +886,8 @@ type Start struct {
 	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	// See Began.
 	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
+	// As in Accepted.
+	Snapshot      string `protobuf:"bytes,130,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,13 @@ func (x *Start) GetInterruptions() uint32 {
 		return x.Interruptions
 	}
 	return 0
+}
+
+func (x *Start) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
 }
 
 // Stale is a key that changed. Version is zero when the fork is too old for the sequencer to tell.
@@ -1175,7 +1184,11 @@ type Accept struct {
 	// With killed: the outcome, reason and detail to end with instead.
 	Ending *api.Receipt `protobuf:"bytes,81,opt,name=ending,proto3" json:"ending,omitempty"`
 	// Counts from 1 how often a client has sent an import. A later try with the same digest takes the run over.
-	Try           uint32 `protobuf:"varint,160,opt,name=try,proto3" json:"try,omitempty"`
+	Try uint32 `protobuf:"varint,160,opt,name=try,proto3" json:"try,omitempty"`
+	// With bookkeeping: the tenant's quota of bytes refuses it too.
+	NeedsBytes bool `protobuf:"varint,130,opt,name=needs_bytes,json=needsBytes,proto3" json:"needs_bytes,omitempty"`
+	// Take over this attempt from its worker. Nothing else is accepted.
+	Move          *Move `protobuf:"bytes,131,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,6 +1349,20 @@ func (x *Accept) GetTry() uint32 {
 	return 0
 }
 
+func (x *Accept) GetNeedsBytes() bool {
+	if x != nil {
+		return x.NeedsBytes
+	}
+	return false
+}
+
+func (x *Accept) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
 // Footprint is a set of keys. Reads are held shared and writes exclusively. A blind write (a new name in a
 // directory, an increment, a send, a merged edit) cannot go stale, so it is among the writes only if it is also a read.
 type Footprint struct {
@@ -1435,7 +1462,9 @@ type Check struct {
 	// As in Submit, for names that a program has begun to use.
 	OwnMailboxes []string `protobuf:"bytes,3,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	// The attempt is waiting for a sandbox, which uses none of its time.
-	LacksSandbox  bool `protobuf:"varint,60,opt,name=lacks_sandbox,json=lacksSandbox,proto3" json:"lacks_sandbox,omitempty"`
+	LacksSandbox bool `protobuf:"varint,60,opt,name=lacks_sandbox,json=lacksSandbox,proto3" json:"lacks_sandbox,omitempty"`
+	// The call checks nothing, and is answered with a start. A leader of release 0.3 gives none.
+	Amend         *Amend `protobuf:"bytes,130,opt,name=amend,proto3" json:"amend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1527,155 @@ func (x *Check) GetLacksSandbox() bool {
 	return false
 }
 
+func (x *Check) GetAmend() *Amend {
+	if x != nil {
+		return x.Amend
+	}
+	return nil
+}
+
+// Amend changes what the leader knows of a live run. No field ever falls, so a late copy changes nothing.
+type Amend struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TimeoutMs uint32                 `protobuf:"varint,1,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// As in Accepted.
+	Snapshot       string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	SnapshotSerial uint64 `protobuf:"varint,3,opt,name=snapshot_serial,json=snapshotSerial,proto3" json:"snapshot_serial,omitempty"`
+	ClosedMove     uint32 `protobuf:"varint,4,opt,name=closed_move,json=closedMove,proto3" json:"closed_move,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Amend) Reset() {
+	*x = Amend{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amend) ProtoMessage() {}
+
+func (x *Amend) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amend.ProtoReflect.Descriptor instead.
+func (*Amend) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Amend) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Amend) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Amend) GetSnapshotSerial() uint64 {
+	if x != nil {
+		return x.SnapshotSerial
+	}
+	return 0
+}
+
+func (x *Amend) GetClosedMove() uint32 {
+	if x != nil {
+		return x.ClosedMove
+	}
+	return 0
+}
+
+// Move passes an attempt to another worker, with its serial, its fork and all that it holds.
+type Move struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Rises with each try at moving the run.
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The snapshot from which it goes on.
+	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The worker that is left stages no body with a higher ordinal.
+	Ordinal       uint32 `protobuf:"varint,4,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Move) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Move) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Move) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Move) GetOrdinal() uint32 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
 // Reserve waits until the attempt holds more keys. The reply is OK once it does, and stale
 // then lists those among wanted and served that changed after since. If none of served is stale, the
 // attempt may move its fork to head, and it must if one of wanted is. CONFLICT means that a key
@@ -1514,7 +1692,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1704,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1717,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reserve) GetWanted() *Footprint {
@@ -1574,7 +1752,7 @@ type StageProof struct {
 
 func (x *StageProof) Reset() {
 	*x = StageProof{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1764,7 @@ func (x *StageProof) String() string {
 func (*StageProof) ProtoMessage() {}
 
 func (x *StageProof) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1777,7 @@ func (x *StageProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageProof.ProtoReflect.Descriptor instead.
 func (*StageProof) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageProof) GetShard() uint32 {
@@ -1638,7 +1816,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1828,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1841,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Submit) GetCommit() *Commit {
@@ -1728,7 +1906,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1918,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1931,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Permit) GetReviewed() bool {
@@ -1797,7 +1975,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1987,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2000,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -1875,7 +2053,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2065,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2078,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -1952,7 +2130,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2142,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2155,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -2049,7 +2227,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2239,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2252,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -2210,7 +2388,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2400,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2413,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Demand) GetTenant() string {
@@ -2283,7 +2461,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2473,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2486,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -2371,7 +2549,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2561,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2574,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -2463,7 +2641,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2653,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2666,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 // GetRun answers OK with the live run, or ENDED if the id is not live.
@@ -2503,7 +2681,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2693,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2706,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRun) GetRun() string {
@@ -2557,7 +2735,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2747,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2760,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -2610,7 +2788,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2800,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2813,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -2663,7 +2841,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2853,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2866,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Kill) GetRun() string {
@@ -2720,7 +2898,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2910,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2923,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -2801,7 +2979,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2991,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3004,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -2965,7 +3143,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
 	"\fSEARCH_AGAIN\x10\x14\x12\r\n" +
-	"\tFORBIDDEN\x10<\"\xa9\x03\n" +
+	"\tFORBIDDEN\x10<\"\xc6\x03\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2981,7 +3159,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\x12%\n" +
-	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\"]\n" +
+	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\x12\x1b\n" +
+	"\bsnapshot\x18\x82\x01 \x01(\tR\bsnapshot\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
@@ -2990,7 +3169,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x8f\x04\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xe0\x04\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -3012,19 +3191,35 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\toperators\x18< \x01(\bR\toperators\x12 \n" +
 	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12.\n" +
 	"\x06ending\x18Q \x01(\v2\x16.branchyard.v1.ReceiptR\x06ending\x12\x11\n" +
-	"\x03try\x18\xa0\x01 \x01(\rR\x03try\"\x99\x01\n" +
+	"\x03try\x18\xa0\x01 \x01(\rR\x03try\x12 \n" +
+	"\vneeds_bytes\x18\x82\x01 \x01(\bR\n" +
+	"needsBytes\x12-\n" +
+	"\x04move\x18\x83\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\"\x99\x01\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x12\n" +
 	"\x04late\x18\x05 \x03(\x06R\x04late\x12\x12\n" +
 	"\x04lost\x18\x06 \x03(\x06R\x04lost\x12\x1a\n" +
-	"\bstepwise\x18\x1e \x01(\bR\bstepwiseJ\x04\b\x03\x10\x04\"{\n" +
+	"\bstepwise\x18\x1e \x01(\bR\bstepwiseJ\x04\b\x03\x10\x04\"\xad\x01\n" +
 	"\x05Check\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12#\n" +
 	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\x12#\n" +
-	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\"n\n" +
+	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x120\n" +
+	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\"\x8c\x01\n" +
+	"\x05Amend\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12'\n" +
+	"\x0fsnapshot_serial\x18\x03 \x01(\x04R\x0esnapshotSerial\x12\x1f\n" +
+	"\vclosed_move\x18\x04 \x01(\rR\n" +
+	"closedMove\"\x8b\x01\n" +
+	"\x04Move\x125\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x18\n" +
+	"\aordinal\x18\x04 \x01(\rR\aordinal\"n\n" +
 	"\aReserve\x125\n" +
 	"\x06wanted\x18\x01 \x01(\v2\x1d.branchyard.cluster.FootprintR\x06wanted\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
@@ -3153,7 +3348,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -3166,99 +3361,104 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Accept)(nil),          // 8: branchyard.cluster.Accept
 	(*Footprint)(nil),       // 9: branchyard.cluster.Footprint
 	(*Check)(nil),           // 10: branchyard.cluster.Check
-	(*Reserve)(nil),         // 11: branchyard.cluster.Reserve
-	(*StageProof)(nil),      // 12: branchyard.cluster.StageProof
-	(*Submit)(nil),          // 13: branchyard.cluster.Submit
-	(*Permit)(nil),          // 14: branchyard.cluster.Permit
-	(*Retry)(nil),           // 15: branchyard.cluster.Retry
-	(*Finish)(nil),          // 16: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 17: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 18: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 19: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 20: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 21: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 22: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 23: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 24: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 25: branchyard.cluster.Recall
-	(*Kill)(nil),            // 26: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 27: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 28: branchyard.cluster.Configure
-	(*GetChanges)(nil),      // 29: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 30: branchyard.v1.Receipt
-	(*Config)(nil),          // 31: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 32: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 33: branchyard.v1.Reservation
-	(*Changes)(nil),         // 34: branchyard.cluster.Changes
-	(*Entry)(nil),           // 35: branchyard.cluster.Entry
-	(*Commit)(nil),          // 36: branchyard.cluster.Commit
-	(*Body)(nil),            // 37: branchyard.cluster.Body
-	(*Searched)(nil),        // 38: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 39: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 40: branchyard.cluster.Mutation
-	(*Node)(nil),            // 41: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 42: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 43: branchyard.v1.TrustChange
+	(*Amend)(nil),           // 11: branchyard.cluster.Amend
+	(*Move)(nil),            // 12: branchyard.cluster.Move
+	(*Reserve)(nil),         // 13: branchyard.cluster.Reserve
+	(*StageProof)(nil),      // 14: branchyard.cluster.StageProof
+	(*Submit)(nil),          // 15: branchyard.cluster.Submit
+	(*Permit)(nil),          // 16: branchyard.cluster.Permit
+	(*Retry)(nil),           // 17: branchyard.cluster.Retry
+	(*Finish)(nil),          // 18: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 19: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 20: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 21: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 22: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 23: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 24: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 25: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 26: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 27: branchyard.cluster.Recall
+	(*Kill)(nil),            // 28: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 29: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 30: branchyard.cluster.Configure
+	(*GetChanges)(nil),      // 31: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 32: branchyard.v1.Receipt
+	(*Config)(nil),          // 33: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 34: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 35: branchyard.v1.Reservation
+	(*Changes)(nil),         // 36: branchyard.cluster.Changes
+	(*Entry)(nil),           // 37: branchyard.cluster.Entry
+	(*Commit)(nil),          // 38: branchyard.cluster.Commit
+	(*Body)(nil),            // 39: branchyard.cluster.Body
+	(*Searched)(nil),        // 40: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 41: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 42: branchyard.cluster.Mutation
+	(*Node)(nil),            // 43: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 44: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 45: branchyard.v1.TrustChange
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
 	3,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
 	8,  // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
 	10, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
-	11, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
-	13, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	15, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	16, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	17, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	18, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	22, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	23, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	26, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	27, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	28, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	25, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	24, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	29, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	13, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
+	15, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
+	17, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	18, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	19, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	20, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	24, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	25, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	28, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	29, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	30, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	27, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	26, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	31, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
 	5,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
 	6,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	30, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	32, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
 	7,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	31, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	32, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	33, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	18, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	21, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	34, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	35, // 29: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	30, // 30: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
-	9,  // 31: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	36, // 32: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	30, // 33: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	37, // 34: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	12, // 35: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	38, // 36: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	14, // 37: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	39, // 38: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	9,  // 39: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	30, // 40: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	37, // 41: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	37, // 42: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	12, // 43: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	40, // 44: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	12, // 45: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	41, // 46: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	20, // 47: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	21, // 48: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	19, // 49: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	42, // 50: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	42, // 51: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	43, // 52: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	33, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	34, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	35, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	20, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	23, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	36, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	37, // 29: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	32, // 30: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	12, // 31: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
+	11, // 32: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
+	2,  // 33: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
+	9,  // 34: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	38, // 35: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	32, // 36: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	39, // 37: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	14, // 38: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	40, // 39: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	16, // 40: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	41, // 41: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	9,  // 42: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	32, // 43: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	39, // 44: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	39, // 45: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	14, // 46: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	42, // 47: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	14, // 48: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	43, // 49: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	22, // 50: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	23, // 51: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	21, // 52: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	44, // 53: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	44, // 54: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	45, // 55: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -3289,14 +3489,14 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[27].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

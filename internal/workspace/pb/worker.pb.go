@@ -47,7 +47,9 @@ type Execute struct {
 	// The run is a campaign's, and waits behind its tenant's other runs.
 	Background bool `protobuf:"varint,70,opt,name=background,proto3" json:"background,omitempty"`
 	// Between gateways: the incarnation of one that keeps the request too. Zero if none does.
-	AlsoKeptBy    uint64 `protobuf:"fixed64,91,opt,name=also_kept_by,json=alsoKeptBy,proto3" json:"also_kept_by,omitempty"`
+	AlsoKeptBy uint64 `protobuf:"fixed64,91,opt,name=also_kept_by,json=alsoKeptBy,proto3" json:"also_kept_by,omitempty"`
+	// The run is an open branch that leaves lost_worker.
+	Move          *Move `protobuf:"bytes,130,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *Execute) GetAlsoKeptBy() uint64 {
 		return x.AlsoKeptBy
 	}
 	return 0
+}
+
+func (x *Execute) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
 }
 
 type Executed struct {
@@ -580,8 +589,10 @@ type Kept struct {
 	// As in Submit.
 	OwnMailboxes []string `protobuf:"bytes,4,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	// An import's: the files, and the prefixes of context keys, that must be as they were at the fork.
-	FileReads     []string `protobuf:"bytes,20,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
-	ContextReads  []string `protobuf:"bytes,21,rep,name=context_reads,json=contextReads,proto3" json:"context_reads,omitempty"`
+	FileReads    []string `protobuf:"bytes,20,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
+	ContextReads []string `protobuf:"bytes,21,rep,name=context_reads,json=contextReads,proto3" json:"context_reads,omitempty"`
+	// Set if the run took a snapshot or started from one. At most one run of a family lands.
+	Family        string `protobuf:"bytes,5,opt,name=family,proto3" json:"family,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +669,13 @@ func (x *Kept) GetContextReads() []string {
 	return nil
 }
 
+func (x *Kept) GetFamily() string {
+	if x != nil {
+		return x.Family
+	}
+	return ""
+}
+
 // Drive passes on a call to an open branch.
 type Drive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -670,6 +688,7 @@ type Drive struct {
 	//	*Drive_Input
 	//	*Drive_Commit
 	//	*Drive_Close
+	//	*Drive_Extend
 	Call          isDrive_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -762,6 +781,15 @@ func (x *Drive) GetClose() *api.CloseRequest {
 	return nil
 }
 
+func (x *Drive) GetExtend() *api.ExtendRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Drive_Extend); ok {
+			return x.Extend
+		}
+	}
+	return nil
+}
+
 type isDrive_Call interface {
 	isDrive_Call()
 }
@@ -782,6 +810,10 @@ type Drive_Close struct {
 	Close *api.CloseRequest `protobuf:"bytes,6,opt,name=close,proto3,oneof"`
 }
 
+type Drive_Extend struct {
+	Extend *api.ExtendRequest `protobuf:"bytes,130,opt,name=extend,proto3,oneof"`
+}
+
 func (*Drive_Exec) isDrive_Call() {}
 
 func (*Drive_Input) isDrive_Call() {}
@@ -789,6 +821,8 @@ func (*Drive_Input) isDrive_Call() {}
 func (*Drive_Commit) isDrive_Call() {}
 
 func (*Drive_Close) isDrive_Call() {}
+
+func (*Drive_Extend) isDrive_Call() {}
 
 // Driven has neither field if the worker does not have the run, or no longer.
 type Driven struct {
@@ -1051,7 +1085,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xe5\x02\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x94\x03\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -1067,7 +1101,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"background\x18F \x01(\bR\n" +
 	"background\x12 \n" +
 	"\falso_kept_by\x18[ \x01(\x06R\n" +
-	"alsoKeptBy\"\xaf\x02\n" +
+	"alsoKeptBy\x12-\n" +
+	"\x04move\x18\x82\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +
@@ -1100,7 +1135,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
 	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
-	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xd7\x01\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xef\x01\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
@@ -1108,14 +1143,16 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\rown_mailboxes\x18\x04 \x03(\tR\fownMailboxes\x12\x1d\n" +
 	"\n" +
 	"file_reads\x18\x14 \x03(\tR\tfileReads\x12#\n" +
-	"\rcontext_reads\x18\x15 \x03(\tR\fcontextReads\"\x91\x02\n" +
+	"\rcontext_reads\x18\x15 \x03(\tR\fcontextReads\x12\x16\n" +
+	"\x06family\x18\x05 \x01(\tR\x06family\"\xca\x02\n" +
 	"\x05Drive\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x120\n" +
 	"\x04exec\x18\x03 \x01(\v2\x1a.branchyard.v1.ExecRequestH\x00R\x04exec\x127\n" +
 	"\x05input\x18\x04 \x01(\v2\x1f.branchyard.v1.ExecInputRequestH\x00R\x05input\x126\n" +
 	"\x06commit\x18\x05 \x01(\v2\x1c.branchyard.v1.CommitRequestH\x00R\x06commit\x123\n" +
-	"\x05close\x18\x06 \x01(\v2\x1b.branchyard.v1.CloseRequestH\x00R\x05closeB\x06\n" +
+	"\x05close\x18\x06 \x01(\v2\x1b.branchyard.v1.CloseRequestH\x00R\x05close\x127\n" +
+	"\x06extend\x18\x82\x01 \x01(\v2\x1c.branchyard.v1.ExtendRequestH\x00R\x06extendB\x06\n" +
 	"\x04call\"T\n" +
 	"\x06Driven\x120\n" +
 	"\x05reply\x18\x01 \x01(\v2\x1a.branchyard.v1.BranchReplyR\x05reply\x12\x18\n" +
@@ -1161,37 +1198,41 @@ var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Output_Frame)(nil),         // 13: branchyard.cluster.Output.Frame
 	nil,                          // 14: branchyard.cluster.Latencies.CountsEntry
 	(*api.RunSpec)(nil),          // 15: branchyard.v1.RunSpec
-	(Response_Status)(0),         // 16: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),          // 17: branchyard.v1.Receipt
-	(*Refusal)(nil),              // 18: branchyard.cluster.Refusal
-	(*Fence)(nil),                // 19: branchyard.cluster.Fence
-	(*Mutation)(nil),             // 20: branchyard.cluster.Mutation
-	(*api.ExecRequest)(nil),      // 21: branchyard.v1.ExecRequest
-	(*api.ExecInputRequest)(nil), // 22: branchyard.v1.ExecInputRequest
-	(*api.CommitRequest)(nil),    // 23: branchyard.v1.CommitRequest
-	(*api.CloseRequest)(nil),     // 24: branchyard.v1.CloseRequest
-	(*api.BranchReply)(nil),      // 25: branchyard.v1.BranchReply
+	(*Move)(nil),                 // 16: branchyard.cluster.Move
+	(Response_Status)(0),         // 17: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),          // 18: branchyard.v1.Receipt
+	(*Refusal)(nil),              // 19: branchyard.cluster.Refusal
+	(*Fence)(nil),                // 20: branchyard.cluster.Fence
+	(*Mutation)(nil),             // 21: branchyard.cluster.Mutation
+	(*api.ExecRequest)(nil),      // 22: branchyard.v1.ExecRequest
+	(*api.ExecInputRequest)(nil), // 23: branchyard.v1.ExecInputRequest
+	(*api.CommitRequest)(nil),    // 24: branchyard.v1.CommitRequest
+	(*api.CloseRequest)(nil),     // 25: branchyard.v1.CloseRequest
+	(*api.ExtendRequest)(nil),    // 26: branchyard.v1.ExtendRequest
+	(*api.BranchReply)(nil),      // 27: branchyard.v1.BranchReply
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
 	15, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	16, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	17, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	18, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
-	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	13, // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	19, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
-	20, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
-	21, // 8: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
-	22, // 9: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
-	23, // 10: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
-	24, // 11: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
-	25, // 12: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
-	14, // 13: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 1: branchyard.cluster.Execute.move:type_name -> branchyard.cluster.Move
+	17, // 2: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	18, // 3: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	19, // 4: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	3,  // 5: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
+	13, // 6: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	20, // 7: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	21, // 8: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	22, // 9: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
+	23, // 10: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
+	24, // 11: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
+	25, // 12: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
+	26, // 13: branchyard.cluster.Drive.extend:type_name -> branchyard.v1.ExtendRequest
+	27, // 14: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
+	14, // 15: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_worker_proto_init() }
@@ -1206,6 +1247,7 @@ func file_branchyard_cluster_worker_proto_init() {
 		(*Drive_Input)(nil),
 		(*Drive_Commit)(nil),
 		(*Drive_Close)(nil),
+		(*Drive_Extend)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

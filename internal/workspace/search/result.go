@@ -261,6 +261,15 @@ func (r *Result) Follow(ctx context.Context, source Source, version uint64) erro
 	return nil
 }
 
+// Skip scans again at a version, if that is more than a stride ahead. It is for a result that nobody has been following.
+func (r *Result) Skip(ctx context.Context, source Source, version uint64) error {
+	if version <= r.Version+stride {
+		return nil
+	}
+	r.Version = version
+	return r.rescan(ctx, source)
+}
+
 func (r *Result) rescan(ctx context.Context, source Source) error {
 	hits, err := r.scan(ctx, source)
 	for path, p := range r.hits {

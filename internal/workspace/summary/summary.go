@@ -13,6 +13,9 @@ import (
 // length bounds a summary, in characters.
 const length = 200
 
+// Snapshot is the summary of the run that holds a snapshot. No command has it, since the parentheses would be quoted.
+const Snapshot = "(save a snapshot)"
+
 // Of says in one line what a run does, without its tenant's secrets.
 func Of(spec *api.RunSpec, tenant *api.Tenant) string {
 	hidden := secrets.Of(tenant)

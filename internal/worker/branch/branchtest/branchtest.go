@@ -213,7 +213,7 @@ func (s snapshot) Current(ctx context.Context, space pb.Space, names []string) (
 		}
 		entry := &pb.Entry{}
 		if value, ok := s.context[name]; ok {
-			entry.Kind, entry.Content = pb.Entry_VALUE, value
+			entry.Kind, entry.Content = pb.Entry_VALUE, value.Content
 		}
 		read, found = append(read, keys.Context(name)), append(found, entry)
 	}

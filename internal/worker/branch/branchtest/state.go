@@ -16,13 +16,13 @@ import (
 // state is one version.
 type state struct {
 	files     map[string]*pb.Entry
-	context   map[string][]byte
+	context   map[string]*pb.Entry
 	counters  map[string]*big.Int
 	mailboxes map[string][][]byte
 }
 
 func newState() *state {
-	return &state{map[string]*pb.Entry{}, map[string][]byte{}, map[string]*big.Int{}, map[string][][]byte{}}
+	return &state{map[string]*pb.Entry{}, map[string]*pb.Entry{}, map[string]*big.Int{}, map[string][][]byte{}}
 }
 
 func (s *state) clone() *state {
@@ -55,7 +55,7 @@ func (s *state) apply(m *pb.Mutation, version uint64) error {
 		}
 		delete(s.files, m.Key)
 	case pb.Mutation_PUT_CONTEXT:
-		s.context[m.Key] = m.Value
+		s.context[m.Key] = &pb.Entry{Name: m.Key, Version: version, Size: uint64(len(m.Value)), Content: m.Value}
 	case pb.Mutation_DELETE_CONTEXT:
 		delete(s.context, m.Key)
 	case pb.Mutation_ADD_COUNTER:
@@ -118,23 +118,32 @@ func (s *state) Listed(_ string, listed *pb.Entry) *pb.Entry {
 	return listed
 }
 
-func (s *state) ReadRange(_ context.Context, _ string, file *pb.Entry, offset int64, length int) ([]byte, error) {
-	return file.Content[offset:min(int(offset)+length, len(file.Content))], nil
+func (s *state) ReadRange(_ context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error) {
+	content := s.contentOf(path, file)
+	return content[offset:min(int(offset)+length, len(content))], nil
 }
 
-func (s *state) Rope(_ context.Context, _ string, file *pb.Entry) (rope.Rope, error) {
-	return rope.New(file.Content), nil
+// contentOf returns nothing for an entry without content whose path now holds another version.
+func (s *state) contentOf(path string, file *pb.Entry) []byte {
+	if stored := s.files[path]; stored != nil && stored.Version == file.Version {
+		return stored.Content
+	}
+	return file.Content
+}
+
+func (s *state) Rope(_ context.Context, path string, file *pb.Entry) (rope.Rope, error) {
+	return rope.New(s.contentOf(path, file)), nil
 }
 
 func (s *state) ContextGet(_ context.Context, key string) ([]byte, bool, error) {
 	value, found := s.context[key]
-	return value, found, nil
+	return value.GetContent(), found, nil
 }
 
 func (s *state) ContextList(_ context.Context, prefix string, _ bool) (found []*pb.Entry, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(s.context)) {
 		if strings.HasPrefix(key, prefix) {
-			found = append(found, &pb.Entry{Name: key, Size: uint64(len(s.context[key])), Content: s.context[key]})
+			found = append(found, s.context[key])
 		}
 	}
 	return found, nil

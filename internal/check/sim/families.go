@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/check/sim/world"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/script"
+)
+
+// A family is a run that does some work and takes a snapshot, and the runs that start from its snapshots or from
+// theirs. Those only pass the work on, with the first agent's account of what it saw. So whichever lands, the checker
+// holds the inherited reads against the state at that commit.
+type family struct {
+	tenant   string
+	steps    steps
+	members  int
+	landedBy string
+}
+
+const largestFamily = 6
+
+// raceFamilies starts families all through the faults. Some begin with an open branch that moves between workers.
+func (s *simulation) raceFamilies() {
+	for range 8 {
+		f := &family{tenant: world.Pick(s.World, api.DefaultTenant, otherTenant)}
+		f.steps = steps{{Op: script.Incr, Name: s.some("counter%d", 3), Number: 1}}
+		for range s.IntN(3) {
+			f.steps = append(f.steps, world.Pick(s.World,
+				script.Step{Op: script.Add, Path: s.some("hot/%d", 4), Number: 1},
+				script.Step{Op: script.List, Path: world.Pick(s.World, "hot", "tree", "queue")},
+				script.Step{Op: script.Read, Path: s.treePath()},
+				script.Step{Op: script.Get, Name: s.some("key%d", 3)},
+				script.Step{Op: script.Append, Path: "news", Text: s.some("item %d", 1000)},
+				script.Step{Op: script.EditLine, Path: "table", Number: s.Int64N(tableLines), Text: "{next}"},
+			))
+		}
+		s.offerMember(f, "")
+		s.After(s.Between(0, 3*time.Second), func() { s.offer(world.Pick(s.World, s.hotRun, s.mergingRun)()) })
+		s.Sleep(s.Between(0, 2*time.Second))
+	}
+	s.Sleep(3 * time.Second)
+}
+
+func (s *simulation) offerMember(f *family, snapshot string) {
+	run := s.newRun("family", f.steps)
+	run.Tenant, s.families[run.ID] = f.tenant, f
+	f.members++
+	spec := &api.RunSpec{Id: run.ID, Tenant: f.tenant, Command: []string{run.ID}, TimeoutMs: timeoutMs}
+	spec.FromSnapshot = snapshot
+	if s.Chance(0.3) {
+		spec.Open, spec.RepairCommand = true, spec.Command
+	} else {
+		spec.Resume = s.Chance(0.5)
+	}
+	s.pending++
+	s.client.Spawn(func() {
+		defer func() { s.pending-- }()
+		s.Sleep(s.Between(0, world.Pick(s.World, time.Second, 10*time.Second))) // the leader may forget meanwhile
+		record := &checker.Record{ID: run.ID, Ref: run.Ref, Tenant: f.tenant, SentUs: s.Elapsed().Microseconds()}
+		s.judgeMember(f, record, spec, s.land(spec).Receipt)
+	})
+}
+
+func (s *simulation) judgeMember(f *family, record *checker.Record, spec *api.RunSpec, receipt *api.Receipt) {
+	inherits := spec.FromSnapshot != ""
+	switch reason := receipt.GetReason(); {
+	case receipt == nil: // it was refused
+		return
+	case reason == api.ReasonAlreadyDone:
+		s.Events[FamilyHadLanded]++
+		return
+	case inherits && reason == api.ReasonConflict:
+		s.Events[SnapshotWasStale]++
+		return
+	case inherits && reason == api.ReasonCannotStart && (s.shape.keptVersions > 0 || receipt.ConflictAborts == 5):
+		return
+	}
+	s.history.Records = append(s.history.Records, record)
+	s.record(record, receipt)
+	if receipt.Outcome != api.Committed {
+		return
+	}
+	if f.landedBy != "" {
+		s.failf("a snapshot's effects landed twice, with %s and with %s", f.landedBy, record.ID)
+	}
+	f.landedBy = record.ID
+	if receipt.FromSnapshot != "" {
+		s.Events[SnapshotLanded]++
+	}
+	s.fetchWitness(record)
+}
+
+// Run is the agent of a family's member. Its command is its id.
+func (m runMachine) Run(ctx context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {
+	s, id := m.sim, command.Argv[0]
+	f, socket, clock := s.families[id], command.Socket.(agent.Snapshotter), m.ScriptClock(ctx)
+	if command.Open != nil && command.Open.Inherited() != nil {
+		return lifecycle.Exit{Code: 1}, nil // it does not repair, and so starts again
+	}
+	witness, err := socket.SavedScratch()
+	if len(witness) == 0 {
+		var output bytes.Buffer
+		work := &script.Script{Seed: s.workload.header.Seed, RunID: id, Steps: f.steps}
+		_, err = work.Run(command.Socket, clock, &output)
+		witness = output.Bytes()
+	}
+	if err != nil {
+		return lifecycle.Exit{}, err
+	}
+	for s.Chance(0.7) && f.members < largestFamily && !s.faults.over {
+		snapshot, err := socket.SaveSnapshot(witness, nil)
+		if err != nil {
+			return lifecycle.Exit{}, err
+		}
+		s.offerMember(f, snapshot)
+	}
+	if err := clock.Sleep(s.Between(0, world.Pick(s.World, time.Second, 12*time.Second))); err != nil {
+		return lifecycle.Exit{}, err
+	}
+	if command.Open != nil && s.Chance(0.6) && command.Open.Move(witness, nil, s.sendMove) == nil {
+		s.Events[BranchMoved]++
+		return lifecycle.Exit{Code: 1}, nil
+	}
+	_, err = command.Stdout.Write(witness)
+	return lifecycle.Exit{}, err
+}
+
+// sendMove offers a run to another worker, and gives up at any moment: the offer may take effect before that or after.
+func (s *simulation) sendMove(request *pb.Execute) error {
+	i := slices.IndexFunc(s.workers, func(w *workerNode) bool { return w.Name == request.LostWorker })
+	from, to := s.workers[i], s.workers[(i+1)%len(s.workers)]
+	from.Spawn(func() { _, _ = callOnce(from.link, to.Machine, request, to.execute) })
+	s.Sleep(s.Between(0, world.Pick(s.World, 20*time.Millisecond, time.Second)))
+	return errors.New("no answer")
+}

@@ -1,0 +1,260 @@
+package branch
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/search"
+)
+
+// Load gives a new branch the version, reads and changes of a saved one. It needs Options.Resumes.
+func (b *Branch) Load(saved *pb.SavedBranch) error {
+	defer b.leave()
+	if err := b.enter(nil); err != nil {
+		return err
+	}
+	err := b.load(saved)
+	b.options.Version, b.refreshes = saved.Origin, saved.Refreshes
+	return err
+}
+
+// Resume is Load, and then moves the branch to the head, merging its edits under their rules. If any read is stale,
+// it returns those, and the branch stays at the saved version for its agent to refresh or repair.
+// The error is ErrForbidden if the tenant may no longer read something that the saved branch was shown.
+func (b *Branch) Resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, err error) {
+	defer b.leave()
+	if err := b.enter(func() string { return "snapshot" }); err != nil {
+		return nil, err
+	}
+	if err := b.mayInherit(saved); err != nil {
+		return nil, err
+	}
+	quota := b.options.MaxReads
+	if err := b.load(saved); err != nil {
+		return nil, err
+	}
+	defer b.judgedBy(judge)()
+	stopEarly, unpaid := b.guard.StopEarly, b.debts
+	b.guard.StopEarly, b.debts = false, debts{}
+	err = b.reachHead()
+	conflict, lost := errors.AsType[*Conflict](err)
+	if !lost || b.failure != nil {
+		b.guard.StopEarly, b.debts = stopEarly, unpaid
+		return nil, err
+	}
+	for _, e := range b.entries {
+		b.unlink(e)
+	}
+	b.clear()
+	b.sealed, b.guard.pinned, b.options.MaxReads = nil, true, quota
+	return conflict.Stale, b.load(saved)
+}
+
+// reachHead moves a loaded branch to the head. After a *Conflict it is of no more use.
+func (b *Branch) reachHead() error {
+	defer b.liftQuota()()
+	head, stale, err := b.recheck()
+	if err != nil {
+		return b.fail(err)
+	}
+	if stale, err = b.judgeSearches(head, stale); err != nil {
+		return err
+	}
+	if len(stale) == 0 {
+		b.moveTo(max(head, b.version))
+	} else if err := b.mergeIntoHead(); err != nil {
+		return err
+	}
+	b.options.Version = b.version
+	for _, e := range b.entries { // the saved version may be collected while the branch lives
+		if e.file != nil && b.namedOrigin(e.file).stored != nil {
+			e.file.origin.snapshot = b.snapshot
+		}
+	}
+	return nil
+}
+
+func (b *Branch) mergeIntoHead() (err error) {
+	b.guard.pinned = true
+	if b.sealed, err = b.netEffects(true); err != nil {
+		return err
+	}
+	return b.catchUp()
+}
+
+// mayInherit holds a saved branch against the tenant's prefixes and read quota, as they are now.
+func (b *Branch) mayInherit(saved *pb.SavedBranch) error {
+	for _, e := range saved.Entries {
+		isFile := e.File != nil || e.Base.GetKind() == pb.Entry_FILE
+		shown := e.WasVisible || e.NamesRead
+		if shown && e.Path != "" && (!b.rules.CanSee(e.Path) || isFile && !b.rules.CanRead(e.Path)) {
+			return b.forbid("start from a snapshot that read", e.Path)
+		}
+	}
+	for _, s := range saved.Searches {
+		compiled, err := search.Compile(s.Spec)
+		if err != nil {
+			return err
+		}
+		lost := func(prefix string) bool {
+			prefix = strings.Trim(prefix, "/")
+			return !b.rules.CanRead(prefix) && (access.Within(prefix, compiled.Path) || access.Within(compiled.Path, prefix))
+		}
+		if !b.rules.CanRead(compiled.Path) && (len(s.Spec.Readable) == 0 || slices.ContainsFunc(s.Spec.Readable, lost)) {
+			return b.forbid("start from a snapshot that searched", compiled.Path+"/")
+		}
+	}
+	return b.spend(int(saved.CountedReads), "more than this run may")
+}
+
+func (b *Branch) load(saved *pb.SavedBranch) error {
+	b.moveTo(saved.Version)
+	b.options.Version = saved.Version
+	restoreQuota := b.liftQuota()
+	err := b.loadEntries(saved.Entries)
+	for i, key := range saved.OtherReads {
+		b.record(key, saved.OtherNames[i])
+	}
+	b.readCount -= int(saved.CountedReads) // only the rest are free
+	restoreQuota()
+	b.readCount += int(saved.CountedReads)
+	if err != nil {
+		return err
+	}
+	if _, read := b.otherNames[keys.Policy()]; read {
+		b.pinned = b.world.Settings()
+	}
+	b.excused, b.data.own, b.data.awaited = setOf(saved.Excused), setOf(saved.OwnMailboxes), setOf(saved.Awaited)
+	for _, m := range saved.Values {
+		if err := b.data.add(kindOf(m), m.CloneVT()); err != nil {
+			return err
+		}
+	}
+	for _, s := range saved.Searches {
+		if err := b.loadSearch(s); err != nil {
+			return err
+		}
+	}
+	b.loadDebts(saved)
+	return nil
+}
+
+func setOf[T comparable](items []T) map[T]bool {
+	set := make(map[T]bool, len(items))
+	for _, item := range items {
+		set[item] = true
+	}
+	return set
+}
+
+func (b *Branch) loadEntries(entries []*pb.SavedEntry) error {
+	var files []*pb.SavedEntry
+	for _, saved := range entries {
+		if err := b.checkRoom(); err != nil {
+			return err
+		}
+		b.entryAt(saved.Path) // all come first, and in order, since they refer to each other
+	}
+	for _, saved := range entries {
+		b.loadEntry(b.paths[saved.Path], saved)
+		if saved.File != nil {
+			files = append(files, saved)
+		}
+	}
+	// The files are written again now, in their order, on which build tools rely.
+	slices.SortStableFunc(files, func(x, y *pb.SavedEntry) int { return cmp.Compare(x.File.Revision, y.File.Revision) })
+	for _, saved := range files {
+		if err := b.loadFile(b.paths[saved.Path], saved.File); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Branch) loadEntry(e *entry, saved *pb.SavedEntry) {
+	e.base, e.reliance, e.dirRead, e.namesRead = saved.Base, reliance(saved.Reliance), saved.DirRead, saved.NamesRead
+	e.listing = saved.Listing // it has only names and types, so listedAt stays at no version
+	e.contentRead, e.wasVisible, e.updated = saved.ContentRead, saved.WasVisible, saved.Updated
+	e.changed, e.dir, e.mergedAt = saved.Changed, saved.Dir, saved.MergedAt
+	e.replaced, e.tracked = saved.Replaced, saved.Tracked
+	if e.reliance != unread {
+		b.count(keys.File(e.path))
+	}
+	if e.dirRead {
+		b.count(keys.Dir(e.path))
+	}
+	if e.namesRead {
+		b.count(keys.Names(e.path))
+	}
+	if saved.TimeShown && !e.updated && e.wasFile() {
+		b.committedTime(e)
+	}
+	if saved.Origin != "" {
+		e.origin = b.entryAt(saved.Origin)
+	}
+	for _, other := range saved.Renames {
+		e.renames = append(e.renames, b.entryAt(other))
+	}
+	if saved.Linked {
+		parent := b.entryAt(keys.Parent(e.path))
+		if parent.children == nil {
+			parent.children = map[string]*entry{}
+		}
+		parent.children[baseName(e.path)] = e
+	}
+}
+
+func (b *Branch) loadFile(e *entry, saved *pb.SavedFile) error {
+	e.file = &file{entry: e, mode: saved.Mode, byEntry: saved.ByEntry, mtimeNs: saved.MtimeNs, ownTime: saved.OwnTime}
+	if saved.Origin != "" {
+		e.file.origin = b.originOf(b.entryAt(saved.Origin))
+	}
+	b.stamp(e.file)
+	if len(saved.Own) == 0 {
+		return nil
+	}
+	return e.file.own.write(&b.space, saved.Own, 0)
+}
+
+// loadSearch makes a search again at the saved version, where it has the result that it gave.
+func (b *Branch) loadSearch(saved *pb.SavedSearch) error {
+	compiled, err := search.Compile(saved.Spec)
+	if err != nil {
+		return err
+	}
+	guard := b.guard
+	b.guard = guardState{} // so that the branch does not move
+	s, hits, err := b.searchSnapshot(compiled, saved.Spec)
+	b.guard = guard
+	if err != nil {
+		return err
+	}
+	for _, own := range saved.Own {
+		s.own[ownPath{own.Path, agent.HitKind(own.Kind)}] = own.Kept
+	}
+	for _, hit := range hits {
+		if _, edited := slices.BinarySearch(saved.Edited, hit.Path); edited {
+			b.hide(s, hit)
+		}
+	}
+	return nil
+}
+
+func (b *Branch) loadDebts(saved *pb.SavedBranch) {
+	b.owed, b.dropped = setOf(saved.Owed), setOf(saved.Dropped)
+	for _, item := range saved.Debts {
+		d := &debt{Stale: LoadStale(item.Stale)[0]}
+		if item.Search > 0 {
+			d.search = b.searches[item.Search-1]
+			b.owedSearches = append(b.owedSearches, d.search)
+		}
+		d.silent = !b.owes(d)
+		b.forgotten = append(b.forgotten, d)
+	}
+}

@@ -1,0 +1,159 @@
+package lifecycle
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/accept"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
+)
+
+// Snapshots
+//
+// A snapshot is stored as the kept changes of a run of its own, which has the snapshot's id and ends at once. So it is
+// replicated, charged to its tenant and collected as those are, and the version that it was taken at is kept with it.
+
+// savedFormat is pb.SavedRun.Format.
+const savedFormat = 2
+
+// snapshotIDs makes names that nobody can guess. It is safe for concurrent use.
+type snapshotIDs struct {
+	nonce uint64 // of the execution
+	count atomic.Uint32
+}
+
+func (ids *snapshotIDs) next() string {
+	sum := sha256.Sum256(fmt.Append(nil, ids.nonce, ids.count.Add(1)))
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+var _ agent.Snapshotter = socket{}
+
+func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
+	s := k.session
+	if s.applying() != nil {
+		return "", errNoSnapshot
+	}
+	s.family.join(s.snapshotIDs.next()) // before the branch can be sealed, so that the commit has the marker
+	saved, release, err := s.save(scratch, keep)
+	if err != nil {
+		return "", err
+	}
+	defer release()
+	id, serial, err := s.store(saved)
+	if err != nil {
+		return "", err
+	}
+	if s.spec.Resume || !s.family.logged.Load() {
+		if err := s.amend(s.ctx, &pb.Amend{Snapshot: id, SnapshotSerial: serial}); err != nil {
+			return "", err
+		}
+		s.family.logged.Store(true)
+	}
+	return id, nil
+}
+
+func (k socket) SavedScratch() ([]byte, error) { return k.session.start.scratch, nil }
+
+var errNoSnapshot = fmt.Errorf("neither a check nor an apply can take a snapshot: %w", syscall.EINVAL)
+
+func (checkSocket) SaveSnapshot([]byte, []string) (string, error) { return "", errNoSnapshot }
+
+// save returns what a snapshot holds. It borrows the worker's memory for that until release is called.
+func (s *session) save(scratch []byte, keep []string) (saved *pb.SavedRun, release func(), err error) {
+	s.steering.Lock()
+	defer s.steering.Unlock()
+	var borrowed int64
+	share := s.host.Memory.For(s.spec.Tenant)
+	afford := func(size int64) error {
+		size += int64(len(scratch))
+		if err := limits.Check("a snapshot's size", size, limits.SnapshotBytes); err != nil {
+			return err
+		}
+		if err := share.Take(2 * size); err != nil { // once as it was read, and once encoded
+			return err
+		}
+		borrowed = 2 * size
+		return nil
+	}
+	release = func() { share.Give(borrowed) }
+	saved = &pb.SavedRun{
+		Format: savedFormat, Scratch: scratch, ReadHistory: s.readHistory.Load(), WillRepair: s.willRepair.Load(),
+		Repairs: s.repairs + s.origin.repairs, Refreshes: s.refreshed,
+		Undelivered: branch.SaveStale(s.deliveries.again().Stale...),
+	}
+	saved.Message, _ = s.ownMessage.Load().(string)
+	saved.Author, _ = s.author.Load().(string)
+	if stale := s.stale.Load(); stale != nil {
+		saved.Stale = branch.SaveStale(*stale...)
+	}
+	if saved.Branch, err = s.branch.Save(keep, afford); err != nil {
+		release()
+		return nil, nil, err
+	}
+	return saved, release, nil
+}
+
+// store returns once a snapshot is durable.
+func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error) {
+	defer s.watch.pause()()
+	encoded, err := saved.MarshalVT()
+	if err != nil {
+		return "", 0, err
+	}
+	id = snapshotPrefix + s.family.String() + "-" + s.snapshotIDs.next()
+	holder, err := s.acceptHolder(id, saved.Move == nil)
+	if err != nil {
+		return "", 0, err
+	}
+	finish := &pb.Finish{Receipt: &api.Receipt{
+		Outcome: api.Aborted, Reason: api.ReasonSnapshot, Fork: saved.Branch.Version, Bookkeeping: true,
+		Detail: fmt.Sprintf("It is a snapshot of run %s. Start from it with `branchyard run --from`.", s.spec.Id),
+	}}
+	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
+	body, uploads := holder.runBody(nil, encoded)
+	finish.KeptChanges = body
+	_, err = holder.stageAndCall(s.ctx, uploads, &finish.Proofs, func() {}, request)
+	if holder.concluded(err) != nil { // nobody else will end it
+		_ = holder.sendFinish(&ending{outcome: api.Aborted, reason: api.ReasonClosed, detail: "It was not stored."})
+		return "", 0, err
+	}
+	if err := holder.fetchReceipt(); err != nil {
+		return "", 0, err
+	}
+	if !holder.end.receipt.ChangesKept {
+		return "", 0, fmt.Errorf("the snapshot was not stored: %s", holder.end.receipt.Detail)
+	}
+	return id, holder.serial, nil
+}
+
+// acceptHolder returns the run that a snapshot will be stored with. The caller must end it.
+func (r *Run) acceptHolder(id string, needsBytes bool) (*Run, error) {
+	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, 0, &pb.Accept{
+		Run: id, Node: r.host.Name, Incarnation: r.incarnation, Nonce: r.snapshotIDs.nonce, Summary: summary.Snapshot,
+		AbsentAtIndex: r.attempt.Load().index, DryRun: true, Bookkeeping: true, NeedsBytes: needsBytes,
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case verdict.Status == pb.Response_REFUSED:
+		return nil, fmt.Errorf("the snapshot was refused: %s: %w", verdict.Refusal.GetDetail(), syscall.EDQUOT)
+	case verdict.Status != pb.Response_OK:
+		return nil, errors.New("the leader did not take the snapshot: " + cmp.Or(verdict.Error, verdict.Status.String()))
+	}
+	holder := &Run{
+		host: r.host, spec: &api.RunSpec{Id: id, Tenant: r.spec.Tenant},
+		lease: r.lease, incarnation: r.incarnation, serial: verdict.Start.Serial,
+	}
+	holder.begin(verdict, nil)
+	return holder, nil
+}
