@@ -19,6 +19,8 @@ const (
 	// silentTicks. Counting ticks instead of reading a clock forgives our own pauses.
 	tick        = 100 * time.Millisecond
 	silentTicks = 25
+	// failFastTicks of silence fail the latest calls of FailFast methods.
+	failFastTicks = 10
 	// After a failure, calls fail at once for this long before the next dial.
 	redialDelay = 50 * time.Millisecond
 	// sendingLasts gives the node time to act on a long request, once it has all of it.
@@ -31,6 +33,8 @@ type Pool struct {
 	routes  map[string]string
 	clients sync.Map
 	closed  atomic.Bool
+	// newlySilent says that some node has fallen silent at this tick. Only watch's goroutine uses it.
+	newlySilent bool
 }
 
 // NewPool returns a pool that dials with config. An address among the keys of routes is reached through its value.
@@ -47,9 +51,17 @@ func NewPool(config *tls.Config, routes map[string]string) *Pool {
 func (p *Pool) watch() {
 	for !p.closed.Load() {
 		time.Sleep(sleep.ToBeat(tick))
-		for _, client := range p.clients.Range {
-			client.(*Client).probe()
-		}
+		p.tick()
+	}
+}
+
+func (p *Pool) tick() {
+	p.newlySilent = false
+	for _, client := range p.clients.Range {
+		client.(*Client).probe()
+	}
+	if p.newlySilent {
+		p.probeIdle()
 	}
 }
 
@@ -116,6 +128,9 @@ type session struct {
 	silent  atomic.Int32                   // ticks spent waiting since the last byte arrived
 	trusted atomic.Int32                   // what is left of the client's trust
 	hangUp  context.CancelFunc
+
+	heardLately atomic.Bool // since the last tick
+	unconfirmed unconfirmed
 }
 
 // Address returns where the client calls.
@@ -233,6 +248,7 @@ func (c *Client) connect(ctx context.Context, s *session) {
 func (c *Client) heard(s *session) {
 	s.out.sent.Store(false)
 	s.trusted.Store(c.trust.Load())
+	s.heardLately.Store(true)
 	s.silent.Store(0)
 }
 
@@ -241,6 +257,10 @@ func (c *Client) probe() {
 	c.mutex.Lock()
 	s := c.session
 	waiting := s != nil && len(s.calls) > 0
+	if s != nil {
+		s.unconfirmed.tick(s.heardLately.Swap(false), s.silent.Load())
+	}
+	wasUp := c.failure == nil
 	c.mutex.Unlock()
 	if s == nil || s.trusted.Load() > 0 && s.trusted.Add(-1) >= 0 {
 		return
@@ -252,6 +272,10 @@ func (c *Client) probe() {
 	switch s.silent.Add(1) {
 	case 1:
 		s.out.signal(kindPing, 0)
+	case int32(SilenceLimit/tick) + 1:
+		if wasUp {
+			c.pool.newlySilent = true
+		}
 	case silentTicks:
 		c.fail(s, errors.New("no answer"))
 	}

@@ -16,6 +16,9 @@ type Method[Request, Reply any] struct {
 	Name string
 	// From lists the roles that may call. Empty means any node of the cluster.
 	From []string
+	// FailFast is for requests that another node can take. If the node falls silent as one is sent, Call fails after
+	// a second. Those that it had got earlier wait until the connection is given up.
+	FailFast bool
 }
 
 // Call sends a request and waits for the reply. Ending ctx also ends the handler's context.
@@ -46,9 +49,16 @@ func (m Method[Request, Reply]) Call(ctx context.Context, c *Client, request *Re
 		c.take(s, call)
 		return nil, err
 	}
+	var unheard cohort
+	if m.FailFast {
+		unheard = c.join(s)
+	}
 	select {
 	case err := <-finished:
 		return reply, err
+	case <-unheard:
+		c.take(s, call)
+		return nil, fmt.Errorf("%w: %s: no answer", ErrUnreachable, c.address)
 	case <-ctx.Done():
 		if c.take(s, call) != nil {
 			s.out.signal(kindCancel, call)

@@ -14,7 +14,7 @@ const LatencyWindow = time.Minute
 
 var (
 	// Execute carries a run to its receipt. An error means that the outcome is not known.
-	Execute = rpc.Method[pb.Execute, pb.Executed]{ID: 60, Name: "worker.execute"}
+	Execute = rpc.Method[pb.Execute, pb.Executed]{ID: 60, Name: "worker.execute", FailFast: true}
 	// Tail waits for a live run's output. An ended run's output is in the stores.
 	Tail = rpc.Method[pb.Tail, pb.Output]{ID: 61, Name: "worker.tail"}
 	// Stop ends a run as killed, and answers as Execute does. The status is INVALID if the worker does not know it.
