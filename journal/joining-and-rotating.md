@@ -34,9 +34,21 @@ certificate has 0 there, Python's `ssl` shows it, and no clock can make it wrong
 The verdict is given for each call and not at the handshake. That cuts off open connections with no list of them, costs one atomic
 load, and lets the refused node log the reason. Each node keeps the list on its disk, since it may restart while no leader answers.
 
-**What is not solved:** clients still accept a removed gateway's key. A client has only its token, so an old token and an old key are a
-pair that nothing outside can undo. Short-lived certificates would do it, but they need a signer that is online and that a removed node
-never held, and clocks that are right. For now a token that is made after a rotation names the oldest generation that it accepts.
+## A removed gateway
+
+Clients at first still accepted a removed gateway's key, since a client has only its token. Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| Short-lived certificates | They need right clocks, and an online authority, which the path length of zero forbids |
+| The gateway proves that it knows the token's hash | A removed one knows it too |
+| A sequencer signs the client's nonce, and the gateway staples that | Python's `ssl` cannot read it, and old clients, `curl` and browsers would not |
+| Sequencers hold the key, and sign each handshake | A removed sequencer would then convince clients |
+| **The key is derived from a seed at the gateway and a share at the sequencers** | Chosen. No client changes, and no one file holds the key |
+
+It costs one call to a sequencer for each TLS connection, and sessions cannot be resumed. That was not timed. Any sequencer
+signs, so it needs no leader. But one that has been cut off since before a removal would still sign for that gateway.
+A token that is made after a rotation also names the oldest generation that it accepts.
 
 ## Trials
 

@@ -61,3 +61,16 @@ No run was killed in either. The judge of shares was not told of the lost worker
 
 The second misses the target. The remaining workers were full, so its load was nearer 70% than 60%, and the machine's load
 average was 230. It needs repeating on separate machines.
+
+Later trials point to the number of slots, and not to the machine. With 20 slots and 40 tenants, each tenant has one sandbox on
+each worker, and the cluster landed about 80 runs a second. After the loss, 60% of that fills nine tenths of four sandboxes for each
+tenant. So few reach that rate only once a queue has built up at each. Larger workers pool better. No run was killed in these:
+
+| slots | runs a second | fault | longest gap | 90% back | worst median wait | refused | short shares |
+| ---: | ---: | --- | ---: | ---: | ---: | ---: | ---: |
+| 20 | 48 | pause | 0.46 s | 15 s | 5.0 s | 7 | 12 |
+| 60 | 72 | pause | 0.38 s | 3 s | 0.05 s | 0 | 0 |
+| 80 | 96 | kill | 0.45 s | 4 s | 0.19 s | 0 | 0 |
+
+The last two loads are 60% of the slots. The first is 120% of them, and fits only because tenants may overdraw.
+[Runs that were sent to a lost worker](one-record-of-health.md#runs-that-are-sent-to-a-lost-worker) waited for longer than the gap.
