@@ -44,6 +44,7 @@ func withoutRepeats(list []keys.Key) []keys.Key {
 type prepared struct {
 	effects
 	implied     question
+	holds       question // about changed, of State.held
 	loggedBytes int
 	cost        uint32
 	staged      bool // some body is
@@ -60,6 +61,7 @@ func prepare(commit *pb.Commit) prepared {
 		p.implied.keys = slices.DeleteFunc(p.implied.keys, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
 	}
 	p.measure(commit, commit.Mutations)
+	p.holds.keys = p.changed
 	return p
 }
 

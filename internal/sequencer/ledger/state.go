@@ -32,6 +32,7 @@ type State struct {
 	runs         runTable
 	ended        *validator // hash of a run's id to the index of its end
 	reservations *reservation.Table
+	held         *validator // see heldkeys.go
 
 	config  *pb.Config
 	tenants map[string]*tenant
@@ -66,10 +67,11 @@ func newState(config *pb.Config) *State {
 		edited:       map[string]*edit.History{},
 		runs:         newRunTable(),
 		ended:        newValidator(),
+		held:         newValidator(),
 		reservations: reservation.NewTable(),
 		tenants:      map[string]*tenant{},
 	}
-	s.keyIndex = &Index{s.changed.table, s.ended.table}
+	s.keyIndex = &Index{s.changed.table, s.ended.table, s.held.table}
 	s.setConfig(config)
 	return s
 }
@@ -258,6 +260,7 @@ func (s *State) applyMarks(marks *pb.Marks) {
 		}
 	}
 	s.marks, s.changed.forgotten, s.ended.forgotten = marks, marks.ForgottenVersion, marks.ForgottenIndex
+	s.held.forgotten = marks.ForgottenVersion
 }
 
 // appendStale adds the keys that changed after a version. If that is too old to judge, all of them count.

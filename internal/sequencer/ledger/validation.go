@@ -109,7 +109,7 @@ func (cv *commitValidator) rebase(submitted []*pb.Mutation) (mutations []*pb.Mut
 // contested returns all that a commit changes if any of that is reserved, and otherwise nil.
 func (cv *commitValidator) contested(r *run, commit *pb.Commit, p *prepared) []keys.Key {
 	table := cv.state.reservations
-	if table.Len() == 0 {
+	if table.Len() == 0 || len(r.chunks) == 0 && commit.Policy == nil && !cv.state.mayChangeHeld(p) {
 		return nil
 	}
 	cv.scratch = cv.state.appendChunkChanges(append(cv.buffer(), p.changed...), r)
