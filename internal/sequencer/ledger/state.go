@@ -37,8 +37,8 @@ type State struct {
 	config  *pb.Config
 	tenants map[string]*tenant
 	nodes   map[string]*pb.Node
-	leases  map[uint64]bool // of those, by leaseOf
-	fenced  []*pb.Fenced    // oldest first
+	leases  *leaseSet    // of those
+	fenced  []*pb.Fenced // oldest first
 
 	// swept is a leader's clock at its last sweep, and 0 on a follower.
 	swept time.Duration
@@ -158,7 +158,7 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 	}
 	s.head, s.newest = commit.Version, commit
 	r.tenant.commits++
-	r.tenant.cost += uint64(end.Receipt.Cost)
+	r.tenant.cost += uint64(e.cost)
 	own := commit.Mutations
 	switch {
 	case r.publication != nil:

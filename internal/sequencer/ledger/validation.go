@@ -21,7 +21,7 @@ func (cv *commitValidator) check(read *question) *pb.Response {
 	if stale := cv.state.answer(nil, read); len(stale) > 0 {
 		return conflict(stale)
 	}
-	return cv.draft.slabs.responses.next()
+	return &pb.Response{}
 }
 
 // validate returns the keys that changed under a commit. It costs one lookup for each, however old the fork.
@@ -52,11 +52,11 @@ func (cv *commitValidator) complete(r *run, commit *pb.Commit, p *prepared) (*pr
 	if err != nil {
 		return nil, invalid(err)
 	}
-	completed := &prepared{cost: p.cost} // it costs what it did when it was submitted
+	completed := &prepared{smallReceipt: p.smallReceipt} // it costs what it did when it was submitted
 	if r.publication == nil {
-		completed.measure(commit, commit.Mutations)
+		completed.measure(commit, commit.Mutations, p.cost)
 	} else { // which has the directories' effects
-		completed.measure(commit, own)
+		completed.measure(commit, own, p.cost)
 		completed.loggedBytes += r.publication.dirs.bytes
 	}
 	return completed, nil
