@@ -66,16 +66,16 @@ func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
 	} else if c.overdue {
 		return refuse(t, api.QuotaShare, time.Second, fmt.Sprintf("tenant %s asks for more than its share of the leading sequencer", t.Name))
 	}
-	r := c.newRun
-	r.Serial, r.Tenant, r.UnixNs = s.runs.nextSerial, t.Name, rm.now.UnixNano()
+	r, kind := c.newRun, rm.draft.slabs.acceptedKinds.next()
+	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, rm.now.UnixNano(), r.Accepted
 	s.add(r, t)
-	rm.draft.records = append(rm.draft.records, draftRecord{accepted: r.Accepted})
+	rm.draft.record().Kind = kind
 	if accept.Killed && accept.Ending != nil {
 		return rm.finish(r, &pb.Finish{Receipt: accept.Ending})
 	} else if accept.Killed {
 		return rm.kill(&pb.Kill{Run: accept.Run})
 	}
-	return rm.answerCompactly(c, compactResponse{serial: r.Serial, protectAfterMs: rm.scheduler.protectAfterMs(0, false)})
+	return rm.scheduler.started(r)
 }
 
 // checkEnding accepts no ending, or one that finish will.
@@ -100,12 +100,15 @@ func acceptedOf(accept *pb.Accept) *pb.Accepted {
 
 // checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
 func (rm *runManager) checkLease(c *call) *pb.Response {
-	if rm.state.leases.has(c.lease) {
+	if rm.state.leases[c.lease] {
 		return nil
 	}
 	rm.refusals.add(c.request.GetAccept(), nil, rm.state.index)
 	return &pb.Response{Status: pb.Response_FENCED}
 }
+
+// leaseOf stands for one incarnation of a node. Looking up a name would miss the processor's cache three times.
+func leaseOf(node string, incarnation uint64) uint64 { return hashID(node) ^ incarnation }
 
 // endedSince asks whether an id has ended after an index at which it had no receipt.
 func endedSince(id string, absentAt uint64) question {
@@ -145,7 +148,7 @@ func (rm *runManager) admit(t *tenant, accept *pb.Accept) *pb.Response {
 }
 
 func (sc *scheduler) started(r *run) *pb.Response {
-	response, start := &pb.Response{}, &pb.Start{}
+	response, start := sc.draft.slabs.responses.next(), sc.draft.slabs.starts.next()
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
 	start.Interruptions = r.began.GetInterruptions()

@@ -63,7 +63,6 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		lines = s.reservations.Lines(lines, c.reserved)
 		if c.newRun != nil {
 			lines = s.ended.line(lines, c.asks.keys[0])
-			lines = prefetch.Add(lines, s.leases.slot(c.lease))
 		}
 		if c.newRun != nil || c.commit != nil {
 			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))
@@ -97,7 +96,7 @@ func (s *State) loadSteps(steps []step) {
 			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), s.runs.chain(r.idHash))
 		}
 		if next.end != nil {
-			lines = prefetch.Add(lines, next.end.Commit)
+			lines = prefetch.Add(prefetch.Add(lines, next.end.Commit), next.end.Receipt)
 		}
 	}
 	lines.Load()
@@ -125,7 +124,7 @@ func linesOf(c *call) prefetch.List {
 	case *pb.Request_Submit:
 		submit, commit := kind.Submit, kind.Submit.GetCommit()
 		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), submit), commit)
-		lines = prefetch.Add(lines, submit.GetOutput())
+		lines = prefetch.Add(prefetch.Add(lines, submit.GetReceipt()), submit.GetOutput())
 		if p := c.commit; p != nil {
 			lines = prefetch.AddSlice(prefetch.Add(lines, p), firstFew(p.implied.keys, keysAhead))
 			if p.plain && !p.staged {

@@ -72,8 +72,6 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 			if kind.Submit.Receipt == nil {
 				kind.Submit.Receipt = &api.Receipt{}
 			}
-			kind.Submit.Receipt.Cost = commit.cost
-			commit.smallReceipt = kind.Submit.Receipt.SizeVT() <= smallReceipt
 		}
 	case *pb.Request_Heartbeat:
 		for _, demand := range kind.Heartbeat.GetDemands() {

@@ -4,33 +4,32 @@ import "github.com/branchyard/branchyard/internal/workspace/pb"
 
 // A draft is what a leader has decided since its last batch.
 type draft struct {
-	records []draftRecord
-	replies []Reply
-	logged  int    // about the size of the records, beyond recordBytes for each
-	work    uint64 // that deciding them took, in the unit of flushWork
-	ends    slab[pb.End]
+	records  []*pb.Record
+	replies  []Reply
+	unsealed []unsealed
+	logged   int    // about the size of the records, beyond recordBytes for each
+	work     uint64 // that deciding them took, in the unit of flushWork
+	slabs    slabs
 }
 
-// A draftRecord has been applied. It is one of an acceptance, an end and any other record.
-type draftRecord struct {
-	accepted *pb.Accepted
-	end      *pb.End
-	other    *pb.Record
-
-	// These are for an end that has a commit.
-	chunksHash []byte
-	receipt    receiptFacts // unless the receipt has them already
+// record adds an empty record, for a caller that has applied it.
+func (d *draft) record() *pb.Record {
+	record := d.slabs.records.next()
+	d.records = append(d.records, record)
+	return record
 }
 
 // finish hands the draft over, and begins the next. The state must have applied all its records.
 func (d *draft) finish(s *State) *Decided {
-	decided := &Decided{Replies: d.replies, Bytes: d.logged + recordBytes*len(d.records), records: d.records}
+	decided := &Decided{Replies: d.replies, Bytes: d.logged + recordBytes*len(d.records), commits: d.unsealed}
 	if len(d.records) > 0 {
 		s.closeBatch()
-		decided.Batch = &pb.Batch{Head: s.head, OldestLiveSerial: s.runs.oldestSerial(), Horizon: s.marks.Horizon}
+		decided.Batch = &pb.Batch{
+			Records: d.records, Head: s.head, OldestLiveSerial: s.runs.oldestSerial(), Horizon: s.marks.Horizon,
+		}
 	}
 	decided.index = s.index
-	*d = draft{records: another(d.records), replies: another(d.replies), ends: d.ends}
+	*d = draft{records: another(d.records), replies: another(d.replies), unsealed: another(d.unsealed), slabs: d.slabs}
 	return decided
 }
 
@@ -47,4 +46,14 @@ func (s *slab[T]) next() *T {
 	next := &s.rest[0]
 	s.rest = s.rest[1:]
 	return next
+}
+
+// slabs has the messages that nearly every run needs.
+type slabs struct {
+	responses     slab[pb.Response]
+	starts        slab[pb.Start]
+	records       slab[pb.Record]
+	acceptedKinds slab[pb.Record_Accepted]
+	endKinds      slab[pb.Record_End]
+	ends          slab[pb.End]
 }

@@ -12,14 +12,13 @@ import (
 type effects struct {
 	changed     []keys.Key
 	storedBytes uint64
-	cost        uint32
 	// plain says that they neither edit a file nor change a directory's names, and so are logged as they were submitted.
 	plain bool
 }
 
 // effectsOf appends the changed keys to room.
-func effectsOf(mutations []*pb.Mutation, commitCost uint32, room []keys.Key) effects {
-	e := effects{cost: commitCost, changed: appendChanged(room, mutations), plain: true}
+func effectsOf(mutations []*pb.Mutation, room []keys.Key) effects {
+	e := effects{changed: appendChanged(room, mutations), plain: true}
 	if len(e.changed) <= keysAhead { // every file's ancestors include the root
 		e.changed = withoutRepeats(e.changed)
 	}
@@ -44,11 +43,10 @@ func withoutRepeats(list []keys.Key) []keys.Key {
 // A prepared commit has all that its leader can work out without the ledger, and so on another thread.
 type prepared struct {
 	effects
-	implied      question
-	holds        question // about changed, of State.held
-	loggedBytes  int
-	smallReceipt bool // its caller's part of that is
-	staged       bool // some body is
+	implied     question
+	loggedBytes int
+	cost        uint32
+	staged      bool // some body is
 }
 
 // submitted returns the parts of a commit that a caller may set.
@@ -57,18 +55,17 @@ func submitted(c *pb.Commit) *pb.Commit {
 }
 
 func prepare(commit *pb.Commit) prepared {
-	p := prepared{implied: question{keys: appendImplied(nil, commit.Mutations), since: commit.Fork}}
+	p := prepared{cost: cost.Of(commit), implied: question{keys: appendImplied(nil, commit.Mutations), since: commit.Fork}}
 	if len(commit.Reads) <= keysAhead { // nearly all are listed
 		p.implied.keys = slices.DeleteFunc(p.implied.keys, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
 	}
-	p.measure(commit, commit.Mutations, cost.Of(commit))
-	p.holds.keys = p.changed
+	p.measure(commit, commit.Mutations)
 	return p
 }
 
 // measure sets what depends on the mutations' final form.
-func (p *prepared) measure(commit *pb.Commit, mutations []*pb.Mutation, commitCost uint32) {
-	p.effects = effectsOf(mutations, commitCost, make([]keys.Key, 0, 8*len(mutations)))
+func (p *prepared) measure(commit *pb.Commit, mutations []*pb.Mutation) {
+	p.effects = effectsOf(mutations, make([]keys.Key, 0, 8*len(mutations)))
 	p.loggedBytes = searchBytes(commit) + 8*len(commit.Reads) + len(commit.GetPolicy())
 	for _, m := range mutations {
 		p.loggedBytes += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()

@@ -29,7 +29,7 @@ func (rm *runManager) finish(r *run, finish *pb.Finish) *pb.Response {
 	}
 	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
 	rm.draft.logged += len(finish.KeptChanges.GetInline())
-	rm.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: rm.state.head})
+	rm.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: rm.state.head}, effects{})
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }
 
@@ -37,28 +37,29 @@ func (rm *runManager) finish(r *run, finish *pb.Finish) *pb.Response {
 func (rm *runManager) killRun(r *run, reason, detail string) *api.Receipt {
 	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}
 	rm.fillReceipt(r, receipt)
-	rm.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: rm.state.head})
+	rm.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: rm.state.head}, effects{})
 	return receipt
 }
 
 func (rm *runManager) fillReceipt(r *run, receipt *api.Receipt) {
-	receiptFacts{r, rm.now.UnixNano()}.writeTo(receipt, nil)
+	receipt.Id, receipt.Tenant, receipt.Worker, receipt.LostWorker, receipt.Summary = r.Run, r.Tenant, r.Node, r.LostWorker, r.Summary
+	receipt.Attempts, receipt.ConflictAborts, receipt.Conflicts = r.attempt(), r.aborts, r.conflicts
+	receipt.Operators, receipt.Interruptions = r.Operators, r.began.GetInterruptions()
+	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, rm.now.UnixNano())
 }
 
-// end ends a run that has no commit.
-func (rm *runManager) end(r *run, end *pb.End) { rm.logEnd(r, draftRecord{end: end}, effects{}) }
-
-func (rm *runManager) logEnd(r *run, record draftRecord, e effects) {
-	end, excess := record.end, 0
-	if record.receipt.run == nil {
-		excess = max(0, end.Receipt.SizeVT()-freeReceipt)
-	}
+func (rm *runManager) end(r *run, end *pb.End, e effects) {
+	// An ordinary receipt is free.
+	const freeReceipt = 4 << 10
+	excess := max(0, end.Receipt.SizeVT()-freeReceipt)
 	if rm.draft.logged += excess; !r.Operators {
 		end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize() + uint64(excess+searchBytes(end.Commit))
 	}
 	end.MarksReverts = true
 	rm.state.applyEnd(end, e)
-	rm.draft.records = append(rm.draft.records, record)
+	kind := rm.draft.slabs.endKinds.next()
+	kind.End = end
+	rm.draft.record().Kind = kind
 	r.setLosing(false)
 	r.refundTokens()
 	rm.draft.logged += len(end.Output.GetInline())

@@ -33,8 +33,7 @@ func NewReplay(index uint64, batch *pb.Batch) Replay {
 		if accepted := record.GetAccepted(); accepted != nil {
 			next.newRun = newRun(accepted)
 		} else if next.end != nil {
-			next.serial = next.end.Serial
-			next.effects = effectsOf(next.end.Commit.GetMutations(), next.end.Receipt.GetCost(), room)
+			next.serial, next.effects = next.end.Serial, effectsOf(next.end.Commit.GetMutations(), room)
 			room = next.effects.changed[len(next.effects.changed):]
 		}
 	}

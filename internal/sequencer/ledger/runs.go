@@ -139,8 +139,6 @@ func (s *State) applyHeld(held *pb.Held) {
 		return
 	}
 	s.reservations.Hold(r.reserver(), held.Shared, held.Exclusive)
-	s.noteHeld(held.Shared)
-	s.noteHeld(held.Exclusive)
 	r.heldNames = append(r.heldNames, held.Names...)
 }
 

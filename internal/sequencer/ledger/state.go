@@ -32,13 +32,12 @@ type State struct {
 	runs         runTable
 	ended        *validator // hash of a run's id to the index of its end
 	reservations *reservation.Table
-	held         *validator // see heldkeys.go
 
 	config  *pb.Config
 	tenants map[string]*tenant
 	nodes   map[string]*pb.Node
-	leases  *leaseSet    // of those
-	fenced  []*pb.Fenced // oldest first
+	leases  map[uint64]bool // of those, by leaseOf
+	fenced  []*pb.Fenced    // oldest first
 
 	// swept is a leader's clock at its last sweep, and 0 on a follower.
 	swept time.Duration
@@ -67,11 +66,10 @@ func newState(config *pb.Config) *State {
 		edited:       map[string]*edit.History{},
 		runs:         newRunTable(),
 		ended:        newValidator(),
-		held:         newValidator(),
 		reservations: reservation.NewTable(),
 		tenants:      map[string]*tenant{},
 	}
-	s.keyIndex = &Index{s.changed.table, s.ended.table, s.held.table}
+	s.keyIndex = &Index{s.changed.table, s.ended.table}
 	s.setConfig(config)
 	return s
 }
@@ -158,7 +156,7 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 	}
 	s.head, s.newest = commit.Version, commit
 	r.tenant.commits++
-	r.tenant.cost += uint64(e.cost)
+	r.tenant.cost += uint64(end.Receipt.Cost)
 	own := commit.Mutations
 	switch {
 	case r.publication != nil:
@@ -260,7 +258,6 @@ func (s *State) applyMarks(marks *pb.Marks) {
 		}
 	}
 	s.marks, s.changed.forgotten, s.ended.forgotten = marks, marks.ForgottenVersion, marks.ForgottenIndex
-	s.held.forgotten = marks.ForgottenVersion
 }
 
 // appendStale adds the keys that changed after a version. If that is too old to judge, all of them count.

@@ -40,7 +40,7 @@ func (t *term) full() bool { return t.draft.logged >= flushBytes }
 func (t *term) log(record *pb.Record) {
 	t.state.apply(record)
 	t.draft.logged += max(0, record.SizeVT()-recordBytes)
-	t.draft.records = append(t.draft.records, draftRecord{other: record})
+	t.draft.records = append(t.draft.records, record)
 }
 
 // answer stamps a response with the head as it is now, which is the version that its verdict holds for.
@@ -51,21 +51,8 @@ func (t *term) answer(c *call, response *pb.Response) {
 	response.Head, response.ConfigEpoch = t.state.head, t.state.config.Epoch
 	t.winners.name(response.Stale)
 	timeless := c.request.GetCheck() != nil && response.Status == pb.Response_OK || c.request.GetGetChanges() != nil
-	t.draft.replies = append(t.draft.replies, Reply{To: c.reply, Response: response, Timeless: timeless})
+	t.draft.replies = append(t.draft.replies, Reply{c.reply, response, timeless})
 	c.reply = nil
-}
-
-// answered is the response of a call that has had its answer. It is never sent or changed.
-var answered = &pb.Response{}
-
-// answerCompactly is answer, and leaves the making of the message to the sealer. It returns answered.
-func (t *term) answerCompactly(c *call, response compactResponse) *pb.Response {
-	if c.reply != nil {
-		response.head, response.configEpoch = t.state.head, t.state.config.Epoch
-		t.draft.replies = append(t.draft.replies, Reply{To: c.reply, compact: response})
-		c.reply = nil
-	}
-	return answered
 }
 
 func (t *term) reconfigure(change *pb.Reconfigured) {

@@ -31,7 +31,7 @@ func (l *Leader) runTimers() {
 	l.scheduler.balanceShares()
 	l.nodes.expireLeases()
 	if elapsed := l.clock - l.state.swept; elapsed >= sweepPeriod {
-		l.state.swept, l.nodes.use, l.draft.ends = l.clock, nil, slab[pb.End]{}
+		l.state.swept, l.nodes.use, l.draft.slabs = l.clock, nil, slabs{}
 		l.logMarks(l.runs.sweepRuns())
 		l.runs.offers.forgetOld(l.clock)
 		l.nodes.noteMoves()

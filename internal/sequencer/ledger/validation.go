@@ -21,7 +21,7 @@ func (cv *commitValidator) check(read *question) *pb.Response {
 	if stale := cv.state.answer(nil, read); len(stale) > 0 {
 		return conflict(stale)
 	}
-	return &pb.Response{}
+	return cv.draft.slabs.responses.next()
 }
 
 // validate returns the keys that changed under a commit. It costs one lookup for each, however old the fork.
@@ -52,11 +52,11 @@ func (cv *commitValidator) complete(r *run, commit *pb.Commit, p *prepared) (*pr
 	if err != nil {
 		return nil, invalid(err)
 	}
-	completed := &prepared{smallReceipt: p.smallReceipt} // it costs what it did when it was submitted
+	completed := &prepared{cost: p.cost} // it costs what it did when it was submitted
 	if r.publication == nil {
-		completed.measure(commit, commit.Mutations, p.cost)
+		completed.measure(commit, commit.Mutations)
 	} else { // which has the directories' effects
-		completed.measure(commit, own, p.cost)
+		completed.measure(commit, own)
 		completed.loggedBytes += r.publication.dirs.bytes
 	}
 	return completed, nil
@@ -109,7 +109,7 @@ func (cv *commitValidator) rebase(submitted []*pb.Mutation) (mutations []*pb.Mut
 // contested returns all that a commit changes if any of that is reserved, and otherwise nil.
 func (cv *commitValidator) contested(r *run, commit *pb.Commit, p *prepared) []keys.Key {
 	table := cv.state.reservations
-	if table.Len() == 0 || len(r.chunks) == 0 && commit.Policy == nil && !cv.state.mayChangeHeld(p) {
+	if table.Len() == 0 {
 		return nil
 	}
 	cv.scratch = cv.state.appendChunkChanges(append(cv.buffer(), p.changed...), r)
