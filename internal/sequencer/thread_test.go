@@ -31,6 +31,7 @@ import (
 
 var (
 	recordedCalls = flag.String("calls", "", "a file from `loadmodel -record`, for BenchmarkDecidingThread")
+	ownCore       = flag.Int("core", -1, "a core for the deciding thread, which taskset should keep from the rest")
 	warmUp        = flag.Duration("warm-up", 25*time.Second, "how much of that is not timed")
 	stages        = flag.String("stages", "screen,index,seal,decode", "the stages that have other threads")
 )
@@ -52,6 +53,7 @@ func BenchmarkDecidingThread(b *testing.B) {
 	goruntime.HugePages()
 	goruntime.CollectLess()
 	runtime.LockOSThread()
+	takeOwnCore(b)
 	defer runtime.UnlockOSThread()
 
 	p, start, state := &process{}, time.Unix(1e9, 0), ledger.NewState(12)
@@ -276,5 +278,17 @@ func readTicks(b *testing.B, file io.Reader, index *ledger.Index, ticks chan<- t
 			call.Screen(index.Position())
 		}
 		calls = append(calls, call)
+	}
+}
+
+// takeOwnCore keeps other threads out of this one's caches, as a busy leader with cores to spare would.
+func takeOwnCore(b *testing.B) {
+	if *ownCore < 0 {
+		return
+	}
+	var cores unix.CPUSet
+	cores.Set(*ownCore)
+	if err := unix.SchedSetaffinity(0, &cores); err != nil {
+		b.Fatal(err)
 	}
 }
