@@ -600,7 +600,8 @@ type Receipt struct {
 	LevelledUs uint64 `protobuf:"varint,27,opt,name=levelled_us,json=levelledUs,proto3" json:"levelled_us,omitempty"`
 	// Set if the run was started again after this worker was lost. The lost attempt counts among the attempts.
 	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
-	// How many of the attempts were stopped while they waited for a shard that was out of reach.
+	// How many of the attempts were stopped while they waited for a shard that was out of reach,
+	// or ended with a worker that had been told to stop.
 	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
 	// The operator's typed calls, or a restore. Only the operator sees such a run, and no tenant is charged for it.
 	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
@@ -611,7 +612,9 @@ type Receipt struct {
 	// The durable queue saved its own state. Lists of runs and of commits leave such a run out.
 	Bookkeeping bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
 	// The snapshot that the last branch started from. Its reads were validated with the run's own.
-	FromSnapshot  string `protobuf:"bytes,130,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
+	FromSnapshot string `protobuf:"bytes,130,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
+	// How many workers the run lost. lost_worker names the last that it was started again after.
+	LostWorkers   uint32 `protobuf:"varint,131,opt,name=lost_workers,json=lostWorkers,proto3" json:"lost_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +901,13 @@ func (x *Receipt) GetFromSnapshot() string {
 	return ""
 }
 
+func (x *Receipt) GetLostWorkers() uint32 {
+	if x != nil {
+		return x.LostWorkers
+	}
+	return 0
+}
+
 // Conflict names what an attempt lost, and to whom.
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1002,7 +1012,9 @@ type LiveRun struct {
 	// See Receipt.
 	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	// See Receipt.
-	Operators     bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
+	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
+	// See Receipt.
+	LostWorkers   uint32 `protobuf:"varint,131,opt,name=lost_workers,json=lostWorkers,proto3" json:"lost_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1117,13 @@ func (x *LiveRun) GetOperators() bool {
 		return x.Operators
 	}
 	return false
+}
+
+func (x *LiveRun) GetLostWorkers() uint32 {
+	if x != nil {
+		return x.LostWorkers
+	}
+	return 0
 }
 
 // Reservation describes a run that holds keys or waits for them.
@@ -1284,7 +1303,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xba\b\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xde\b\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1324,14 +1343,15 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\fread_history\x18= \x01(\bR\vreadHistory\x12\x16\n" +
 	"\x06author\x18n \x01(\tR\x06author\x12 \n" +
 	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12$\n" +
-	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\"\x9b\x01\n" +
+	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\x12\"\n" +
+	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\"\x9b\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x10\n" +
 	"\x03use\x18\x05 \x01(\tR\x03use\x12#\n" +
-	"\rchange_digest\x18\x06 \x01(\aR\fchangeDigest\"\xb3\x02\n" +
+	"\rchange_digest\x18\x06 \x01(\aR\fchangeDigest\"\xd7\x02\n" +
 	"\aLiveRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1343,7 +1363,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\tconflicts\x18\b \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\x12\x1c\n" +
-	"\toperators\x18< \x01(\bR\toperators\"\x94\x02\n" +
+	"\toperators\x18< \x01(\bR\toperators\x12\"\n" +
+	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\"\x94\x02\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +

@@ -204,6 +204,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Author = m.Author
 	r.Bookkeeping = m.Bookkeeping
 	r.FromSnapshot = m.FromSnapshot
+	r.LostWorkers = m.LostWorkers
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*Conflict, len(rhs))
 		for k, v := range rhs {
@@ -273,6 +274,7 @@ func (m *LiveRun) CloneVT() *LiveRun {
 	r.State = m.State
 	r.LostWorker = m.LostWorker
 	r.Operators = m.Operators
+	r.LostWorkers = m.LostWorkers
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*Conflict, len(rhs))
 		for k, v := range rhs {
@@ -694,6 +696,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 	if this.FromSnapshot != that.FromSnapshot {
 		return false
 	}
+	if this.LostWorkers != that.LostWorkers {
+		return false
+	}
 	if this.Interruptions != that.Interruptions {
 		return false
 	}
@@ -789,6 +794,9 @@ func (this *LiveRun) EqualVT(that *LiveRun) bool {
 		return false
 	}
 	if this.Operators != that.Operators {
+		return false
+	}
+	if this.LostWorkers != that.LostWorkers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1334,6 +1342,13 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.LostWorkers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostWorkers))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.FromSnapshot) > 0 {
 		i -= len(m.FromSnapshot)
 		copy(dAtA[i:], m.FromSnapshot)
@@ -1714,6 +1729,13 @@ func (m *LiveRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostWorkers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostWorkers))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Operators {
 		i--
@@ -2224,6 +2246,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LostWorkers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostWorkers))
+	}
 	if m.Interruptions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Interruptions))
 	}
@@ -2306,6 +2331,9 @@ func (m *LiveRun) SizeVT() (n int) {
 	}
 	if m.Operators {
 		n += 3
+	}
+	if m.LostWorkers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostWorkers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4474,6 +4502,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FromSnapshot = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostWorkers", wireType)
+			}
+			m.LostWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostWorkers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
@@ -5023,6 +5070,25 @@ func (m *LiveRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operators = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostWorkers", wireType)
+			}
+			m.LostWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostWorkers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7569,6 +7635,25 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FromSnapshot = stringValue
 			iNdEx = postIndex
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostWorkers", wireType)
+			}
+			m.LostWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostWorkers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
@@ -8154,6 +8239,25 @@ func (m *LiveRun) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Operators = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostWorkers", wireType)
+			}
+			m.LostWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostWorkers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

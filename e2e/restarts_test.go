@@ -127,3 +127,30 @@ func TestOnlyAResentRequestRestartsARunWhoseGatewayIsLostToo(t *testing.T) {
 	ended(t, c.receipt("forsaken"), api.Killed, api.ReasonWorkerLost)
 	c.prints("resent\n", "ls")
 }
+
+func TestARunWhoseWorkerHadNoticeKeepsItsRestart(t *testing.T) {
+	c := up(t, "--workers", "1")
+	const agent = `echo "attempt $BRANCHYARD_ATTEMPT"; [ $BRANCHYARD_ATTEMPT = 3 ] || sleep 600`
+	attached := make(chan result)
+	go func() { attached <- c.try("run", "--id", "spot", "--", "sh", "-ec", agent) }()
+	c.awaitOutput("spot", "attempt 1")
+	c.signal(syscall.SIGTERM, c.withRole("worker")...)
+	cluster := c.goClient(c.withRole("gateway")...)
+	eventually(t, "the leader has heard that the worker is stopping", func() bool {
+		status, _ := cluster.Status(t.Context())
+		for _, node := range status.GetNodes() {
+			if node.State == "stopping" {
+				return true
+			}
+		}
+		return false
+	})
+	for _, next := range []string{"attempt 2", "attempt 3"} {
+		c.kill(c.withRole("worker")...)
+		c.ok("up")
+		c.awaitOutput("spot", next)
+	}
+	if got := <-attached; got.code != 0 || !strings.HasSuffix(got.stdout, "attempt 3\n") {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -18,12 +18,14 @@ const (
 	// Most runs that end sooner than this bring their output with them, and are never tailed.
 	tailDelay      = 50 * time.Millisecond
 	restartedFrame = 1 << 31
+	// framesPerWorker is more than fit in a run's output.
+	framesPerWorker = 1 << 20
 )
 
 // firstFrame is the position of a run's first frame. A restart loses the earlier ones, of which a client may have seen any number.
-func firstFrame(lostWorker string) uint32 {
+func firstFrame(lostWorker string, losses uint32) uint32 {
 	if lostWorker != "" {
-		return restartedFrame
+		return restartedFrame + (max(losses, 1)-1)*framesPerWorker
 	}
 	return 0
 }
@@ -141,7 +143,7 @@ func (o *outputStream) tailPlaced(ctx context.Context) bool {
 
 // tail sends a live run's output until the run ends, or only as far as it has got. Only a run on a worker has any.
 func (o *outputStream) tail(ctx context.Context, live *api.LiveRun, soFar bool) error {
-	first := firstFrame(live.LostWorker)
+	first := firstFrame(live.LostWorker, live.LostWorkers)
 	o.next = max(o.next, first)
 	for worker := o.gateway.reach(live.Worker); worker != nil; {
 		output, err := workerapi.Tail.Call(ctx, worker, &pb.Tail{Run: o.id, FromFrame: o.next - first, AtOnce: soFar})
@@ -170,7 +172,7 @@ func (o *outputStream) send(frames []*api.OutputFrame) error {
 
 // finish sends the frames of result's whole output that are still missing, and then the result.
 func (o *outputStream) finish(result *api.RunResult) error {
-	first := firstFrame(result.Receipt.GetLostWorker())
+	first := firstFrame(result.Receipt.GetLostWorker(), result.Receipt.GetLostWorkers())
 	o.next = max(o.next, first)
 	if err := o.send(result.Output[min(int(o.next-first), len(result.Output)):]); err != nil {
 		return err

@@ -151,7 +151,7 @@ func (sc *scheduler) started(r *run) *pb.Response {
 	response, start := sc.draft.slabs.responses.next(), sc.draft.slabs.starts.next()
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
-	start.Interruptions = r.began.GetInterruptions()
+	start.Interruptions, start.RestartUnused = r.began.GetInterruptions(), r.RestartUnused
 	start.ByAge, start.Snapshot, response.Start = r.began.GetByAge(), r.Snapshot, start
 	sc.advise(start)
 	return response

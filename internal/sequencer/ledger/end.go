@@ -44,6 +44,7 @@ func (rm *runManager) killRun(r *run, reason, detail string) *api.Receipt {
 func (rm *runManager) fillReceipt(r *run, receipt *api.Receipt) {
 	receipt.Id, receipt.Tenant, receipt.Worker, receipt.LostWorker, receipt.Summary = r.Run, r.Tenant, r.Node, r.LostWorker, r.Summary
 	receipt.Attempts, receipt.ConflictAborts, receipt.Conflicts = r.attempt(), r.aborts, r.conflicts
+	receipt.LostWorkers = r.Losses
 	receipt.Operators, receipt.Interruptions = r.Operators, r.began.GetInterruptions()
 	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, rm.now.UnixNano())
 }

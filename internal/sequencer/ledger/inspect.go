@@ -58,6 +58,7 @@ func describe(r *run) *api.LiveRun {
 	live := &api.LiveRun{
 		Id: r.Run, Tenant: r.Tenant, Summary: r.Summary, Worker: r.Node, AcceptedUnixNs: r.UnixNs,
 		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts, LostWorker: r.LostWorker, Operators: r.Operators,
+		LostWorkers: r.Losses,
 	}
 	switch {
 	case r.orphaned:

@@ -38,7 +38,7 @@ const (
 // A nodeManager keeps the nodes' leases, judges their health and places the shards.
 type nodeManager struct {
 	*term
-	loseWorker func(r *run, what string)
+	loseWorker func(r *run, what string, withNotice bool)
 
 	members     map[string]*member
 	leasesDue   bool   // some that have run out were left for the next batch
@@ -200,8 +200,9 @@ func (nm *nodeManager) loseRunsOf(node *pb.Node, what string) bool {
 		return false
 	}
 	runs := nm.state.runs.on(node.Name)
+	withNotice := node.Role == roleWorker && nm.members[node.Name].heartbeat.GetStopping()
 	for _, r := range runs {
-		nm.loseWorker(r, what)
+		nm.loseWorker(r, what, withNotice)
 	}
 	nm.draft.work += uint64(callWork*len(runs) + nm.state.runs.count/runsPerWork)
 	if len(runs) > 0 {

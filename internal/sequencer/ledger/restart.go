@@ -14,32 +14,42 @@ import (
 // A run that loses its worker is orphaned: its attempt is over, it holds nothing, and no call for it is heard. A gateway that
 // has its request then sends it to another worker, whose Accept gives it a new serial. Attempts and staged bodies are
 // named by serial, so nothing of the lost worker's can be taken for the new one's. The aborts and the id stay with the run.
+//
+// A run has one restart. It does not use that up when its worker had been told to stop: the attempt then counts as
+// interrupted.
+
+// maxLosses bounds the time to a receipt for a run that outlasts every worker it is given.
+const maxLosses = 10
 
 // mayRestart reports whether the loss of its worker would leave the run another attempt.
-func (r *run) mayRestart() bool {
+func (r *run) mayRestart(withNotice bool) bool {
 	if r.Try > 0 {
 		return true
 	}
-	return r.Digest != 0 && r.LostAttempt == 0 && (r.MaxAttempts == 0 || r.aborts+2 <= r.MaxAttempts)
+	allowed := !r.usedRestart() || withNotice && r.Losses < maxLosses
+	return r.Digest != 0 && allowed && (r.MaxAttempts == 0 || r.aborts+r.lostAttempts()+2 <= r.MaxAttempts)
 }
+
+func (r *run) usedRestart() bool { return (r.orphaned || r.LostAttempt > 0) && !r.RestartUnused }
 
 // lostAttempts counts those that ended with their worker, or were interrupted.
 func (r *run) lostAttempts() uint32 {
-	if r.orphaned || r.LostAttempt > 0 {
+	if r.usedRestart() {
 		return r.began.GetInterruptions() + 1
 	}
 	return r.began.GetInterruptions()
 }
 
 // loseWorker ends a run's attempt, and the run too if it may not start again.
-func (rm *runManager) loseWorker(r *run, what string) {
-	if !r.mayRestart() {
+func (rm *runManager) loseWorker(r *run, what string, withNotice bool) {
+	withNotice = withNotice && r.Losses < maxLosses
+	if !r.mayRestart(withNotice) {
 		rm.killLost(r, what)
 		return
 	}
 	rm.scheduler.stopWaiting(r, &pb.Response{Status: pb.Response_FENCED})
 	r.setLosing(false)
-	rm.log(&pb.Record{Kind: &pb.Record_Orphaned{Orphaned: &pb.Orphaned{Serial: r.Serial}}})
+	rm.log(&pb.Record{Kind: &pb.Record_Orphaned{Orphaned: &pb.Orphaned{Serial: r.Serial, WithNotice: withNotice}}})
 	for _, c := range r.watchers {
 		if c.request.GetAwaitLoss() != nil {
 			rm.answer(c, &pb.Response{LostWorker: r.Node})
@@ -55,7 +65,7 @@ func (rm *runManager) awaitLoss(c *call, await *pb.AwaitLoss) {
 	switch r := rm.state.runs.byID(await.GetRun()); {
 	case r == nil:
 		rm.answer(c, &pb.Response{Status: pb.Response_ENDED})
-	case r.Digest != await.Digest || !r.mayRestart():
+	case r.Digest != await.Digest || !r.orphaned && !r.mayRestart(true):
 		rm.answer(c, &pb.Response{Status: pb.Response_DUPLICATE})
 	case r.orphaned:
 		rm.noteOffer(r)
@@ -73,7 +83,7 @@ func (rm *runManager) restart(r *run, c *call) *pb.Response {
 		return denial
 	}
 	if !r.orphaned {
-		rm.loseWorker(r, "was left by the client")
+		rm.loseWorker(r, "was left by the client", false)
 	}
 	accepted := r.CloneVT()
 	accepted.Try = accept.Try
@@ -87,8 +97,14 @@ func (rm *runManager) restart(r *run, c *call) *pb.Response {
 func (s *State) applyOrphaned(orphaned *pb.Orphaned) {
 	r := s.runs.logged(orphaned.Serial)
 	r.began = &pb.Began{Serial: r.Serial, Reserving: r.began.GetReserving(), Interruptions: r.began.GetInterruptions()}
-	r.began.Attempt = r.aborts + r.began.Interruptions + 1
-	r.orphaned, r.state, r.since, r.breached = true, aborted, s.swept, nil
+	if orphaned.WithNotice {
+		r.began.Interruptions++
+	}
+	accepted := r.CloneVT()
+	accepted.Losses = max(r.Losses, min(r.LostAttempt, 1)) + 1
+	accepted.RestartUnused = orphaned.WithNotice && !r.usedRestart()
+	r.Accepted, r.orphaned, r.state, r.since, r.breached = accepted, true, aborted, s.swept, nil
+	r.began.Attempt = r.aborts + r.lostAttempts()
 	s.dropChunks(r)
 	s.feed.add(keys.Run(r.Serial))
 	s.withdraw(r)

@@ -69,7 +69,7 @@ func TestALostWorkersRunStartsAgainOnce(t *testing.T) {
 	receipt := heir.submit(nil, create("y")).commits()
 	same(t, fmt.Sprintln(receipt.Attempts, receipt.ConflictAborts, receipt.LostWorker), "2 0 w\n")
 
-	c.awaitLoss("twice", testDigest).is(pb.Response_DUPLICATE)
+	c.awaitLoss("twice", testDigest).waits() // a loss with notice would still start it again
 	c.rebootWorker()
 	same(t, c.reason("twice"), api.ReasonWorkerLost)
 	same(t, c.follower.tenants[api.DefaultTenant].live, 0)
@@ -189,4 +189,36 @@ func TestALostWorkerIsRemovedWhileItsRunsWaitToRestart(t *testing.T) {
 	heir := &agent{cluster: c, attempt: &pb.Attempt{Run: "a", Incarnation: 5}}
 	heir.began(c.send(&pb.Request{Call: &pb.Request_Accept{Accept: accept}}))
 	same(t, heir.holding(nil, nil).submit(nil, create("x")).commits().LostWorker, "w")
+}
+
+func TestALossWithNoticeUsesUpNoRestart(t *testing.T) {
+	c := newCluster(t, Options{})
+	a := c.startRestartable("a", 0)
+	c.startRestartable("unlucky", 0)
+	lose := func(withNotice bool) {
+		for _, beat := range c.beats {
+			beat.Stopping = withNotice && beat.Node.Name == "w"
+		}
+		c.pass(2 * time.Second)
+		c.rebootWorker()
+		c.failOver()
+	}
+	for _, withNotice := range []bool{true, true, false, true} {
+		lose(withNotice)
+		c.awaitLoss("a", testDigest).ok()
+		a = c.restart("a")
+		c.restart("unlucky")
+	}
+	a.began(a.retry("x", nil, nil))
+	receipt := a.submit(nil, create("x")).commits()
+	same(t, fmt.Sprint(receipt.Attempts, receipt.ConflictAborts, receipt.Interruptions, receipt.LostWorkers), "6 1 3 4")
+
+	c.startRestartable("endless", 0)
+	lose(false)
+	same(t, c.reason("unlucky"), api.ReasonWorkerLost)
+	for range maxLosses {
+		c.restart("endless")
+		lose(true)
+	}
+	same(t, c.reason("endless"), api.ReasonWorkerLost)
 }

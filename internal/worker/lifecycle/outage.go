@@ -88,6 +88,7 @@ func (r *Run) afterInterruption(err error) error {
 	}
 	fmt.Fprintf(r.Output.stream(true), "branchyard: %v, so the run starts again when it is back\n", cause)
 	r.interruption = cause
+	r.origin = origin{once: r.lastSnapshot()}
 	return errAgain
 }
 

@@ -35,6 +35,7 @@ type start struct {
 // noteOrigin takes the run's acceptance.
 func (r *Run) noteOrigin(accepted *pb.Start) {
 	if r.spec.Resume {
+		r.snapshotIDs.last.Store(accepted.Snapshot)
 		r.origin.once = accepted.Snapshot
 	}
 	if move := r.request.Move; move != nil {
@@ -44,6 +45,12 @@ func (r *Run) noteOrigin(accepted *pb.Start) {
 	for _, snapshot := range [...]string{r.spec.FromSnapshot, accepted.Snapshot, r.origin.once} {
 		r.family.join(familyOf(snapshot))
 	}
+}
+
+// lastSnapshot returns the one that the run goes on from after an attempt that did not lose, or "".
+func (r *Run) lastSnapshot() string {
+	id, _ := r.snapshotIDs.last.Load().(string)
+	return id
 }
 
 // nextSnapshot returns the one that the next session starts from, or "".

@@ -223,7 +223,7 @@ func (r *Run) fewerAttempts() uint32 {
 // lastAttempt reports whether a conflict would end the run.
 func (r *Run) lastAttempt() bool {
 	usual := limits.Attempts + r.attempt.Load().Interruptions
-	if r.request.Restart && r.request.Move == nil {
+	if r.request.Restart && r.request.Move == nil && !r.attempt.Load().RestartUnused {
 		usual++
 	}
 	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= cmp.Or(r.fewerAttempts(), usual)

@@ -29,6 +29,7 @@ const savedFormat = 2
 type snapshotIDs struct {
 	nonce uint64 // of the execution
 	count atomic.Uint32
+	last  atomic.Value // the string that a run which resumes was last given
 }
 
 func (ids *snapshotIDs) next() string {
@@ -58,6 +59,9 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 			return "", err
 		}
 		s.family.logged.Store(true)
+	}
+	if s.spec.Resume {
+		s.snapshotIDs.last.Store(id)
 	}
 	return id, nil
 }

@@ -368,7 +368,11 @@ type Accepted struct {
 	Snapshot       string `protobuf:"bytes,130,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	SnapshotSerial uint64 `protobuf:"varint,131,opt,name=snapshot_serial,json=snapshotSerial,proto3" json:"snapshot_serial,omitempty"`
 	// No Move with this number or a lower one takes effect.
-	ClosedMove    uint32 `protobuf:"varint,132,opt,name=closed_move,json=closedMove,proto3" json:"closed_move,omitempty"`
+	ClosedMove uint32 `protobuf:"varint,132,opt,name=closed_move,json=closedMove,proto3" json:"closed_move,omitempty"`
+	// How many workers the run has lost. Release 0.3 does not count its one.
+	Losses uint32 `protobuf:"varint,133,opt,name=losses,proto3" json:"losses,omitempty"`
+	// Every one of them had been told to stop.
+	RestartUnused bool `protobuf:"varint,134,opt,name=restart_unused,json=restartUnused,proto3" json:"restart_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,10 +554,26 @@ func (x *Accepted) GetClosedMove() uint32 {
 	return 0
 }
 
+func (x *Accepted) GetLosses() uint32 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
+func (x *Accepted) GetRestartUnused() bool {
+	if x != nil {
+		return x.RestartUnused
+	}
+	return false
+}
+
 // Orphaned says that a run's worker is lost. Its attempt is over and holds nothing, and it waits for another worker.
 type Orphaned struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The worker had been told to stop, so the attempt counts as interrupted.
+	WithNotice    bool `protobuf:"varint,130,opt,name=with_notice,json=withNotice,proto3" json:"with_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +613,13 @@ func (x *Orphaned) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *Orphaned) GetWithNotice() bool {
+	if x != nil {
+		return x.WithNotice
+	}
+	return false
 }
 
 // Restarted moves an orphan to another worker and a new serial. Its next attempt has yet to begin.
@@ -1772,7 +1799,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xdf\x04\n" +
+	"\x04kind\"\xa0\x05\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1799,9 +1826,13 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\bsnapshot\x18\x82\x01 \x01(\tR\bsnapshot\x12(\n" +
 	"\x0fsnapshot_serial\x18\x83\x01 \x01(\x04R\x0esnapshotSerial\x12 \n" +
 	"\vclosed_move\x18\x84\x01 \x01(\rR\n" +
-	"closedMove\"\"\n" +
+	"closedMove\x12\x17\n" +
+	"\x06losses\x18\x85\x01 \x01(\rR\x06losses\x12&\n" +
+	"\x0erestart_unused\x18\x86\x01 \x01(\bR\rrestartUnused\"D\n" +
 	"\bOrphaned\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\x04R\x06serial\"]\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12 \n" +
+	"\vwith_notice\x18\x82\x01 \x01(\bR\n" +
+	"withNotice\"]\n" +
 	"\tRestarted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x128\n" +
 	"\baccepted\x18\x02 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\"X\n" +

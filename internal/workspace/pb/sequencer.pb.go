@@ -888,6 +888,7 @@ type Start struct {
 	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
 	// As in Accepted.
 	Snapshot      string `protobuf:"bytes,130,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	RestartUnused bool   `protobuf:"varint,131,opt,name=restart_unused,json=restartUnused,proto3" json:"restart_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1019,13 @@ func (x *Start) GetSnapshot() string {
 		return x.Snapshot
 	}
 	return ""
+}
+
+func (x *Start) GetRestartUnused() bool {
+	if x != nil {
+		return x.RestartUnused
+	}
+	return false
 }
 
 // Stale is a key that changed. Version is zero when the fork is too old for the sequencer to tell.
@@ -3143,7 +3151,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
 	"\fSEARCH_AGAIN\x10\x14\x12\r\n" +
-	"\tFORBIDDEN\x10<\"\xc6\x03\n" +
+	"\tFORBIDDEN\x10<\"\xee\x03\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -3160,7 +3168,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\x12%\n" +
 	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\x12\x1b\n" +
-	"\bsnapshot\x18\x82\x01 \x01(\tR\bsnapshot\"]\n" +
+	"\bsnapshot\x18\x82\x01 \x01(\tR\bsnapshot\x12&\n" +
+	"\x0erestart_unused\x18\x83\x01 \x01(\bR\rrestartUnused\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +

@@ -341,6 +341,7 @@ func (m *Start) CloneVT() *Start {
 	r.LostWorker = m.LostWorker
 	r.Interruptions = m.Interruptions
 	r.Snapshot = m.Snapshot
+	r.RestartUnused = m.RestartUnused
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1773,6 +1774,9 @@ func (this *Start) EqualVT(that *Start) bool {
 		return false
 	}
 	if this.Snapshot != that.Snapshot {
+		return false
+	}
+	if this.RestartUnused != that.RestartUnused {
 		return false
 	}
 	if this.Interruptions != that.Interruptions {
@@ -3691,6 +3695,18 @@ func (m *Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.RestartUnused {
+		i--
+		if m.RestartUnused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.Snapshot) > 0 {
 		i -= len(m.Snapshot)
@@ -6259,6 +6275,9 @@ func (m *Start) SizeVT() (n int) {
 	l = len(m.Snapshot)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestartUnused {
+		n += 3
 	}
 	if m.Interruptions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Interruptions))
@@ -9186,6 +9205,26 @@ func (m *Start) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Snapshot = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartUnused = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
@@ -16181,6 +16220,26 @@ func (m *Start) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Snapshot = stringValue
 			iNdEx = postIndex
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartUnused = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
