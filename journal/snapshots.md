@@ -1,0 +1,74 @@
+# Snapshots, and moving an open branch
+
+An hour of an agent's work died with its worker. An open branch was lost even when its worker had 20 s of notice and another stood idle.
+Only the chosen design was built. The others were set aside on reading the code, for the reasons given.
+
+## What is saved
+
+| option | why not |
+| --- | --- |
+| net effects and read keys, as kept changes have | A key is a hash. A refresh or a repair needs the path, what was there, and how far the run relied on it |
+| **the branch's own tables** | Each new field of a branch must be added to `save.go` and `load.go` |
+
+A property test saves and loads a branch between random steps, and in the middle of a repair, and compares every answer with those of a branch that stayed.
+It found that loading entries in the order of their references changed the order of a refresh's diffs.
+
+A repair's debts are closures. Saving makes their reads and diffs at once and leaves them owed, so they become plain data. Handing them over as an
+unacknowledged refresh was simpler, but a caller that had repaired already would have been told to repair again, and would have done its work twice.
+
+Scratch folders are packed and unpacked by the binary inside the sandbox, so the worker follows no link of an agent's.
+
+## Where it is stored
+
+A snapshot is the kept changes of a hidden run that ends at once. Replication, scrubbing, the tenant's bytes and `retain` then needed no change in the stores.
+A record of its own would save a call to the leader, but a voter of release 0.3 stops at a kind that it does not know. For the same reason an amended
+acceptance travels in an empty `Held`.
+
+Backups leave snapshots out. Their reads name versions, and a restored cluster has none of that history.
+
+## Validating reads that the leader has forgotten
+
+The leader remembers changes only back to the oldest live fork, and calls any older read stale. So every snapshot would soon conflict with everything.
+
+| option | cost |
+| --- | --- |
+| have the leader remember back to the oldest snapshot | any tenant could fill its table |
+| replay the history since | an hour at 4,000 commits a second is 14 million commits |
+| **compare each read with the stores at the head** | one lookup for each read |
+
+The leader is asked first, and its verdict stands wherever it has one. Files are compared by version, and values by content. An entry of a merged file is known
+only by its hash, so it holds only if the whole file does. Edits are merged into the head before the agent starts, since the leader has forgotten those too.
+
+A run with stale inherited reads is not stopped early, because a slow agent might not yet have called `refresh`. Nor does it start again on an empty branch:
+its command is only the second half of the work.
+
+## At most one lands
+
+A marker for each snapshot would not do. A run's second snapshot holds the effects of its first, and so does its own commit. So the marker is the family's.
+It is added at the commit, where a repair cannot drop it as it would a stale write. The leader logs one snapshot's id, which names the family, so a restart belongs to it too.
+
+## Moving
+
+A restart releases reservations and ends the attempt, so a sixth attempt that moved that way could lose. A move only changes which incarnation may speak for the run.
+The sandbox runs on until the leader has decided, and no call is answered meanwhile. So a move that fails loses no process, and no caller hears of work that the snapshot lacks.
+
+Other runs are left to finish on a stopping worker, since their processes are their work. If it dies first, that uses up no restart.
+
+## Figures
+
+A local cluster on four cores of a machine with a load average near 90. The small branch had written ten files of 4 kB. Medians, with the worst in brackets, in ms:
+
+| | empty workspace | 100,000 files |
+| --- | ---: | ---: |
+| a snapshot on the socket, 50 times | 23 (29) | 23 (29) |
+| `snapshot --keep` of 100 kB, inside the run | 44 (66) | 41 (83) |
+| from Python outside, 30 times | 46 (63) | 47 (62) |
+| `branch snapshot`, which starts two processes | 61 (91) | 59 (77) |
+| a dry run of `true` from it, 20 times | 29 (231) | 31 (45) |
+| the same with no snapshot | 9 (11) | 14 (17) |
+| `extend` from Python | 4 (14) | 4 (15) |
+
+Once each: with 20,000 files read, a snapshot took 79 ms, and a run from it landed in 0.83 s after 2,500 more commits. One of 100 MB took 1.7 s to store and 1.1 s to start from.
+A worker with 49 busy open branches was gone 1.9 s after SIGTERM. Of those 41 moved and the rest committed first, and every command's line landed once.
+
+Each snapshot is stored whole. A run that takes one of a large branch at every turn pays for all of it each time.
