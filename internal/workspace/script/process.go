@@ -18,9 +18,6 @@ const failedExitCode = 70
 // Main is a process agent. It reads an encoded script from standard input, runs it on the branch
 // behind the socket, and returns the process's exit code.
 func Main() int {
-	if os.Getenv("SM") != "" {
-		slowMonitor()
-	}
 	code, err := runProcess()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, Command+":", err)
