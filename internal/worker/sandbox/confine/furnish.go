@@ -25,9 +25,20 @@ const workspaceType = "fuse.branchyard"
 const fuseAdvice = "load the fuse module and let the worker's user open the device (chmod 666 /dev/fuse, or " +
 	"--device /dev/fuse for a container), or run the agent socket-only"
 
-// furnish makes new scratch space. It opens the socket's listener as descriptor 0, then the proxy's if the sandbox has one.
-func (p *plan) furnish(features *Features, onDisk bool) {
-	p.mountScratch(features.ScratchBytes, onDisk)
+// The kernel finds a socket by its inode's number, in one table for the whole machine, and each tmpfs numbers from 1.
+// If every sandbox's socket had the same number, each connect would search them all, under one lock.
+// So each sandbox first uses up some numbers: fewer than socketNumbers, with stepsPerNumber calls for each.
+const socketNumbers, stepsPerNumber = 32, 2
+
+func (p *plan) skipInodes() {
+	for range socketNumbers {
+		p.add("make a file in "+scratch, unix.SYS_OPENAT, unix.AT_FDCWD, scratch, unix.O_TMPFILE|unix.O_WRONLY)
+		p.closeRange(0, 0)
+	}
+}
+
+// openListeners opens the socket's listener as descriptor 0, then the proxy's if the sandbox has one.
+func (p *plan) openListeners(features *Features) {
 	p.listen(0, unix.AF_UNIX, []byte(SocketPath))
 	p.giveToAgent(SocketPath)
 	if features.Proxy {

@@ -37,6 +37,8 @@ type initProcess struct {
 	scratch, temporary, namespaces             probe
 	// knowsTemporary is false while the worker may have reset the temporary folders.
 	knowsTemporary bool
+	// These follow furnish. The launcher cuts skipInodes to a new length for each init.
+	skipInodes, listen []step
 
 	// The rest is here because the stack has no room for it.
 	birth   cloneArguments
@@ -120,6 +122,8 @@ func (n *initProcess) live() {
 	n.remember(&n.namespaces)
 	for {
 		n.carryOut(n.furnish)
+		n.carryOut(n.skipInodes)
+		n.carryOut(n.listen)
 		n.remember(&n.scratch)
 		n.rights.fds[0], n.rights.fds[1] = 0, 1
 		n.send(n.furnishings, "")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"syscall"
@@ -131,6 +132,7 @@ func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	n.skipInodes = n.skipInodes[:stepsPerNumber*rand.IntN(socketNumbers)]
 	var pid int
 	if err := l.roots.within(setup, func() { pid = n.launch() }); err != nil {
 		return 0, err

@@ -88,7 +88,10 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 		listener = own.listener
 		open.add("dup3", unix.SYS_DUP3, features.Devices(), listener, unix.O_CLOEXEC)
 	}
-	furnish.furnish(features, inherited.onDisk)
+	skip, listen := furnish, furnish
+	furnish.mountScratch(features.ScratchBytes, inherited.onDisk)
+	skip.skipInodes()
+	listen.openListeners(features)
 	enter.becomeAgent()
 	remove.clear(inherited.onDisk)
 
@@ -102,6 +105,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	n.devices, n.furnishings, n.start = features.Devices(), features.Furnishings(), start
 	n.arena, n.pageBytes, n.birth.cgroup = address(&a.memory[0]), uintptr(os.Getpagesize()), uintptr(inherited.birthplace)
 	n.detach, n.setUp, n.open, n.furnish = detach.finish(), setUp.finish(), open.finish(), furnish.finish()
+	n.skipInodes, n.listen = skip.finish(), listen.finish()
 	n.enter, n.clear = enter.finish(), remove.finish()
 	return n, err
 }
