@@ -66,6 +66,7 @@ func (c *Client) call(width int, verb string, arguments ...[]byte) ([][]byte, er
 	if err := WriteFrame(c.writer, append([][]byte{[]byte(verb)}, arguments...)); err != nil {
 		return nil, fmt.Errorf("%s: %w", verb, err)
 	}
+	c.awaitReply()
 	reply, err := ReadFrame(c.reader, math.MaxInt, math.MaxInt)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", verb, err)
