@@ -18,7 +18,7 @@ const (
 	lowBytes = 2 << 30
 	// smallBytes is what a tenant may hold however full the disk is.
 	smallBytes = 16 << 20
-	// restPerWork keeps measuring to a small part of one core, while the disk is not filling.
+	// restPerWork keeps the measuring of all tenants to a small part of one core, while the disk is not filling.
 	restPerWork = 1000
 )
 
@@ -89,7 +89,8 @@ func (d *Disk) Enforce(now time.Time) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			t.measuring, t.margin = false, min(t.margin, margin)
-			t.next = now.Add(min(max(restPerWork*time.Since(start), 2*time.Second), time.Minute))
+			rest := restPerWork * time.Duration(len(d.tenants)) * time.Since(start)
+			t.next = now.Add(min(max(rest, 2*time.Second), time.Minute))
 		})
 	}
 }
