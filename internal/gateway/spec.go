@@ -77,7 +77,10 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 		return invalid("only a gateway may set apply.imported: use the call Import")
 	}
 	for _, named := range []string{spec.Apply.GetRun(), spec.Revert.GetRun(), spec.Revert.GetTenant(), spec.FromSnapshot} {
-		if err := checkRunID(named); named != "" && err != nil {
+		if named == "" {
+			continue
+		}
+		if err := checkRunID(named); err != nil {
 			return err
 		}
 	}
