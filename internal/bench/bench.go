@@ -24,6 +24,8 @@ type Settings struct {
 	Scenario *trace.Options `json:"scenario,omitempty"`
 	// Agents is Process, Mount or Inline.
 	Agents string `json:"agents"`
+	// AgentProgram, unless empty, is a build of cmd/scripted-agent that sandboxes run in place of the large binary.
+	AgentProgram string `json:"agent_program,omitempty"`
 	// SocketOnly gives process agents no mount.
 	SocketOnly bool `json:"socket_only,omitempty"`
 	// Repair, unless nil, makes agents repair in that fraction of their think time.

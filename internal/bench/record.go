@@ -44,6 +44,9 @@ func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Recor
 		spec.InlineScript = agent.Encode()
 	} else {
 		spec.Command, spec.Env, spec.Stdin, spec.SocketOnly = agentCommand, agentEnv, agent.Encode(), b.SocketOnly
+		if b.AgentProgram != "" {
+			spec.Command = []string{b.AgentProgram}
+		}
 	}
 
 	record := &checker.Record{

@@ -1,0 +1,16 @@
+package bench
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/bench/trace"
+)
+
+func TestAnAgentProgramReplacesTheBinaryAndItsArgument(t *testing.T) {
+	b := &Bench{Settings: Settings{Agents: Process, AgentProgram: "small"}}
+	spec, _ := b.request(session{}, &trace.Run{})
+	if !slices.Equal(spec.Command, []string{"small"}) || len(spec.Stdin) == 0 {
+		t.Errorf("the command is %q, with %d bytes of script", spec.Command, len(spec.Stdin))
+	}
+}
