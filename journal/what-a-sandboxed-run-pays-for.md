@@ -1,0 +1,52 @@
+# What a sandboxed run pays for
+
+**The goal** was to halve the four roles' CPU for a landed run against 0.3, and to bring the whole machine's to 0.6. **Both are missed.** [Deferred calls](deferred-calls.md) took a third off the sequencers.
+This entry is about the worker and its sandboxes, which [limit a real cluster](a-run-on-separate-machines.md).
+
+**Method.** The clusters of a comparison ran `tidewater` at once, with one seed, on eight cores of a machine at a load average of 40 to 140. Each figure is from one trial of 12 s.
+Parts that had not changed differed by up to a tenth, so only counts and shares of a profile show a small gain. Crowded cores are seldom idle, which makes wake-ups cheaper than on a quiet machine.
+
+## The count, and the floor
+
+At 130 runs a second, a landed run took 1.26 attempts and 4.5 ms of the worker, with 45 switches and 22 writes. Of that time, 54% was in the kernel.
+
+| part of the worker | share |
+| --- | ---: |
+| Go's scheduler and monitor thread | 23% |
+| starting and ending a command: pipes, init, the listener, cgroup files | 17% |
+| the branch and the commit | 16% |
+| connections to other nodes | 13% |
+| sampling CPU and memory | 11% |
+| the agent's socket | 8% |
+| new sandboxes, while the pool grows | 5% |
+
+The floor is an estimate. An attempt waits about 16 times: for its request, two answers of the leader, four of the stores, eight events of the agent, and its exit. The beat below saved 28 µs for each switch.
+So a landed run needs 0.55 ms for waking, about 0.45 for the logic (an inline run's cost, less what it burns), and 0.5 for pipes, sockets and cgroups. That is **1.5 ms**.
+The same logic takes about three times as long beside process agents as with inline ones. We infer that the agents' starts empty the processor's caches: the machine has no counters that would show it.
+
+## Kept
+
+| change | gain by itself |
+| --- | --- |
+| **Sandboxes' sockets get different inode numbers.** The kernel hashes sockets by that number for the whole machine, and every tmpfs gave the same. So each `connect` searched one list of all sandboxes | with about 2,600 sandboxes on the machine, from 190 to 35 samples of 31,000: 0.1 ms a run. The old cost grew with each sandbox |
+| **A Go agent waits in `ppoll`.** In `read`, it was also woken when the worker took its request | the worker's switches fell from 73 to 65 and from 72 to 66, and its CPU by 5% and 2%. The agent's did not change |
+| **The budget for measuring scratch folders is the worker's,** not each tenant's. Forty tenants took 11% of a worker at 40 runs a second | from 156 to 87 samples, in a trial short enough to include many first measurements |
+| **`bench --agent-program`,** a 3 MB agent in place of the 67 MB binary. Only the benchmark gains | the agents' CPU fell from 12.1 to 11.2 ms, and from 11.6 to 10.4 |
+
+## Tried, and not kept
+
+| trial | commit | gain by itself | why not |
+| --- | --- | --- | --- |
+| the worker has one processor | d96b9f0 | 7% of the worker | commit p99 rose from 40 to 78 ms |
+| and wakes only every 1.5 ms | d96b9f0 | 22% with that: 13 switches in place of 45 | it delays each of an agent's calls, and a real one makes thousands in a row |
+| calls to stores wait for a beat of 5 to 10 ms, out of their run's slack | 1e4747f | a quarter of the worker's and the gateway's writes, and 1% of all CPU | added wait p50 rose by 15 to 22 ms |
+| 2 ms of timer slack, in place of 0.25 | 3cd7d3a | 9% of the sequencers, 2% of the worker | a call that blocks would hold the only processor for up to 4 ms |
+| a core for the worker that its agents do not use | | 9% of the worker, and nothing in all | |
+| the nodes' code in huge pages | | none | |
+| `GOGC=400` | | 3% of the worker | within the noise |
+| the agent slows Go's monitor thread | MONITOR | none | signalling the threads costs what it saves |
+
+## Wrong guesses
+
+- That wake-ups are most of a worker's cost. With seven tenths of them gone, four fifths of the cost stayed. No other part is over a sixth, so halving it takes fewer steps for a run, and not cheaper ones.
+- That the beat for stores had been tested at the gateway. Its first version never reached the gateway's call, which has a context of its own.
