@@ -20,7 +20,7 @@ func branchMemory(memory int64) int64 {
 }
 
 // cacheBytes is the memory for cached entries and file content.
-func cacheBytes(memory int64) int64 { return min(768<<20, memory/5) }
+func cacheBytes(memory int64) int64 { return min(2<<30, memory/5) }
 
 // shareMemory tells admission how much memory is free, and keeps one tenant's sandboxes from taking what another's, or
 // the worker, need.

@@ -41,11 +41,13 @@ type Client struct {
 
 // New returns a client of the stores that config names. Its caches hold about cacheBytes.
 func New(peers *rpc.Pool, config func() *pb.Config, cacheBytes int64) *Client {
+	// Each cached path costs the collector time, so past these sizes all goes to the pages of large files.
+	pathBytes, ropeBytes := min(cacheBytes/3*2, 512<<20), min(cacheBytes/6, 128<<20)
 	return &Client{
 		peers: peers, config: config, started: time.Now(), phase: rand.IntN(1 << 16),
-		files:  newPathCache(cacheBytes / 3 * 2),
-		blocks: newShared[block, []byte](cacheBytes/6, 4),
-		ropes:  newShared[string, *ropes](cacheBytes/6, 1),
+		files:  newPathCache(pathBytes),
+		blocks: newShared[block, []byte](cacheBytes-pathBytes-ropeBytes, 4),
+		ropes:  newShared[string, *ropes](ropeBytes, 1),
 	}
 }
 

@@ -23,7 +23,10 @@ func (f FS) Forecast(path string) *Forecast {
 	if b.enter(nil) != nil || !b.admitsAtOnce(path) || b.checkPath(path) != nil || !b.rules.CanRead(path) {
 		return nil
 	}
-	found := b.atHand(path)
+	found := b.snapshot.Cached(path, false)
+	if found == nil {
+		found = b.atHand(path)
+	}
 	if found.GetKind() != pb.Entry_FILE || !found.HasContent || b.paths[path] != nil && b.paths[path].updated {
 		return nil
 	}

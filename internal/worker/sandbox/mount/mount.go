@@ -36,8 +36,10 @@ type Mount struct {
 	nodes  *tree
 
 	window readaheadWindow
-	// nextInOrder is the placeholder that a listing has after the last name that was looked up.
+	// nextInOrder is the file that a listing has after the last one that was looked up, and wasInOrder is set if that
+	// one followed its listing's order.
 	nextInOrder *node
+	wasInOrder  bool
 	dirsAhead   *dirReadahead
 	peekStuck   bool
 	// changing is held throughout each change that does not come through the mount.

@@ -1,6 +1,10 @@
 package mount
 
-import "syscall"
+import (
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+)
 
 // Preparing a reply takes all the work out of a lookup's round trip. After a reply the server has nothing to do until the
 // program has woken, read the file and asked for the next. So while lookups follow a listing's order, it uses that
@@ -13,9 +17,18 @@ import "syscall"
 
 // prepareAfter is called once the lookup of a name in a directory has been answered.
 func (m *Mount) prepareAfter(dir request, n *node) {
-	inOrder := n == m.nextInOrder
-	next, name := m.nodes.placeholderAfter(dir.node, n)
-	if m.nextInOrder = next; !inOrder || next == nil || m.window.left <= 0 {
+	if n.kind != agent.ModeFile {
+		return
+	}
+	inOrder := n == m.nextInOrder || m.nextInOrder == nil && m.wasInOrder
+	next, name := m.nodes.unseenFileAfter(dir.node, n)
+	m.nextInOrder, m.wasInOrder = next, inOrder
+	if !inOrder || next == nil {
+		return
+	}
+	// A program that only looks at attributes gets no content.
+	pushing := m.window.left > 0
+	if pushing && !next.placeholder || !pushing && next.preloaded {
 		return
 	}
 	path, err := dir.child(name)
@@ -26,8 +39,10 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 	if forecast == nil || !pushable(forecast.Info) {
 		return
 	}
-	next.preloaded = true
-	m.kernel.storeContent(next, 0, forecast.Content, padding(len(forecast.Content)))
+	if pushing {
+		next.preloaded = true
+		m.kernel.storeContent(next, 0, forecast.Content, padding(len(forecast.Content)))
+	}
 	reply := encodeMessage(0, m.entry(next, forecast.Info), 0)
 	m.kernel.shortcut = func(device int, request []byte) bool {
 		if !isLookup(request, dir.node, name) || !m.fs.Confirm(forecast, func() {
@@ -44,12 +59,12 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 	}
 }
 
-// placeholderAfter returns the entry that a directory lists after n, if it is a placeholder that was never looked up.
-func (t *tree) placeholderAfter(dir, n *node) (next *node, name string) {
+// unseenFileAfter returns the entry that a directory lists after n, if it is a file that was never looked up.
+func (t *tree) unseenFileAfter(dir, n *node) (next *node, name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if rest := dir.listingAfter(n.id); len(rest) > 0 {
-		if next = dir.children[rest[0].Name]; next != nil && next.placeholder && !next.seen {
+		if next = dir.children[rest[0].Name]; next != nil && next.kind == agent.ModeFile && !next.seen {
 			return next, rest[0].Name
 		}
 	}
