@@ -76,7 +76,6 @@ func Open(device int, options Options) (*Device, error) {
 		MaxBackground:            backgroundRequests,
 		CongestionThreshold:      congestedAt,
 		DisableXAttrs:            true,
-		ExtraCapabilities:        fuse.CAP_WRITEBACK_CACHE,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
 		Logger:                   log.New(io.Discard, "", 0), // an agent could fill the log with odd requests

@@ -35,7 +35,7 @@ func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEnt
 			if place == nil {
 				break
 			}
-			// With the write-back cache the kernel keeps the first size that it is told, so there is no placeholder.
+			m.offerPlaceholder(r.node, entry, place)
 		}
 		return nil
 	})
