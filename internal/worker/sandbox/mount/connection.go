@@ -16,11 +16,13 @@ import (
 )
 
 const (
-	// transferBytes is the size of the largest read or write.
+	// transferBytes is the size of the largest push, and of what the kernel reads ahead.
 	transferBytes = 128 << 10
+	// requestBytes is the size of the largest read or write.
+	requestBytes = 1 << 20
 	// messageBytes leaves room for the headers too.
-	messageBytes = transferBytes + 4096
-	// mostWrites is how many requests it takes to write the largest file.
+	messageBytes = requestBytes + 4096
+	// mostWrites is at least how many requests it takes to write the largest file.
 	mostWrites = limits.FileSize / transferBytes
 )
 

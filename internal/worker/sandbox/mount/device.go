@@ -72,7 +72,7 @@ func Open(device int, options Options) (*Device, error) {
 	d := &Device{RawFileSystem: fuse.NewDefaultRawFileSystem(), options: options}
 	protocol := fuse.NewProtocolServer(d, &fuse.MountOptions{
 		Name:                     "branchyard",
-		MaxWrite:                 transferBytes,
+		MaxWrite:                 requestBytes,
 		MaxBackground:            backgroundRequests,
 		CongestionThreshold:      congestedAt,
 		DisableXAttrs:            true,
