@@ -39,12 +39,12 @@ func (s *spills) open(tenant string) (branch.Spill, error) {
 		return nil, err
 	}
 	held, _ := s.held.LoadOrStore(tenant, new(atomic.Int64))
-	return &spill{Spill: &writeBehind{file: file}, spills: s, held: held.(*atomic.Int64)}, nil
+	return &spill{File: file, spills: s, held: held.(*atomic.Int64)}, nil
 }
 
 // A spill is one branch's file, which that branch's lock guards.
 type spill struct {
-	branch.Spill
+	*os.File
 	spills  *spills
 	held    *atomic.Int64
 	counted int64
@@ -63,11 +63,11 @@ func (s *spill) WriteAt(p []byte, offset int64) (int, error) {
 		}
 		s.counted += more
 	}
-	return s.Spill.WriteAt(p, offset)
+	return s.File.WriteAt(p, offset)
 }
 
 func (s *spill) Close() error {
 	s.held.Add(-s.counted)
 	s.counted = 0
-	return s.Spill.Close()
+	return s.File.Close()
 }
