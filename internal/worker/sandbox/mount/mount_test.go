@@ -171,6 +171,8 @@ func TestPrograms(t *testing.T) {
 		{"directories", "", `mkdir -p m/n; rmdir m 2>/dev/null || echo full; rm -r m d; ls`, "full a"},
 		{"large directory", "", `mkdir m; cd m; seq 1500 | xargs touch; ls | wc -l; cd ..; find m -delete; ls`, "1500 a d"},
 		{"large file", "", `seq 400000 >/tmp/f; cp /tmp/f f; sync f; cmp f /tmp/f; dd if=f iflag=nocache count=0 status=none; cmp f /tmp/f`, ""},
+		{"large requests", "", `seq 900000 >/tmp/f; dd if=/tmp/f of=f bs=4M status=none
+			dd if=f bs=4M iflag=direct status=none | cmp - /tmp/f`, ""},
 		{"locks", "flock", `flock a sh -c 'flock -n a true || echo held'; flock -n a echo free`, "held free"},
 		{"mmap", "python3", `python3 -c "
 import mmap, os

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -76,5 +78,27 @@ func TestAPreloadedFileFollowsTheSnapshot(t *testing.T) {
 			t.Errorf("with %d bytes it saw %.40q", size, got)
 		}
 		b.Close()
+	}
+}
+
+// This walk reads no content, and leaves a reply ready for d/5.
+func TestAWalkOfAttributesSeesAndRecordsOnlyTheTruth(t *testing.T) {
+	const walk = `t() { branchyard typed "$@"; }; set -- d/*; for f in $1 $2 $3 $4 $5; do test -s $f; done; `
+	for script, want := range map[string]string{
+		`true`:                                  "",
+		`test -s d/5; head -c2 d/5; wc -c <d/5`: "5x502",
+		`t write d/5 new; wc -c <d/5`:           "4",
+		`t remove d/5; test ! -e d/5`:           "",
+	} {
+		b := branchtest.New(t, walkedFiles()).Branch(branch.Options{})
+		if got := run(t, b, walk+script); got != want {
+			t.Errorf("%s\ngot %q, want %q", script, got, want)
+		}
+		reads := sealedReads(t, b)
+		for path, want := range map[string]bool{"d/3": true, "d/4": true, "d/5": script != "true", "d/6": false} {
+			if slices.Contains(reads, keys.File(path)) != want {
+				t.Errorf("%s\n%s counts as read: %v", script, path, !want)
+			}
+		}
 	}
 }
