@@ -37,6 +37,12 @@ func (f *family) join(name string) {
 	}
 }
 
+// withoutMarker leaves the family's marker out of a conflict. It is stale there if a landing has been reverted.
+func (f *family) withoutMarker(stale []*pb.Stale) []*pb.Stale {
+	marker := keys.Context(builtin.FamilyMarker(f.String()))
+	return slices.DeleteFunc(stale, func(s *pb.Stale) bool { return s.Key == marker })
+}
+
 // familyOf returns the family that a snapshot's id names.
 func familyOf(snapshot string) string {
 	name, _, _ := strings.Cut(strings.TrimPrefix(snapshot, snapshotPrefix), "-")

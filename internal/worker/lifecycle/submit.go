@@ -92,7 +92,7 @@ func (s *session) submit(staged func()) error {
 	if err := s.checkNotLanded(response.Head); err != nil {
 		return err
 	}
-	stale, err := s.branch.Narrow(response.Head, response.Stale)
+	stale, err := s.branch.Narrow(response.Head, s.family.withoutMarker(response.Stale))
 	if err != nil {
 		return err
 	}
