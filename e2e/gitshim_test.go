@@ -35,18 +35,15 @@ func TestGitInARunAnswersAsGitDoes(t *testing.T) {
 		git log --oneline --grep 'Edit 1' | cut -d' ' -f2-; git log -1 | grep -v -e ^commit -e ^Author -e ^Date
 		git -C dir status -s; cd dir; git diff --stat .; git diff ../a; git rev-parse --show-prefix --is-inside-work-tree --abbrev-ref HEAD
 		cd ..; rm swap; mkdir swap; echo f > swap/f; $ADD; git diff HEAD --name-status; git log -1 --stat --pretty=format:%s`
-	got := c.sh(edits+questions, "--dry-run", "-e", "ADD=true")
-	if want := shell(t, repo, edits+"ADD='git add -N --ignore-removal .'; $ADD"+questions); got != want {
-		dir := writeFiles(t, "git", want, "run", got)
-		t.Errorf("git and the run differ:\n%s", shell(t, dir, "diff -u git run || true"))
-	}
+	const script = edits + "git status; ADD='git add -N --ignore-removal .'; $ADD" + questions
+	sameAsGit(t, c.sh(script, "--dry-run"), shell(t, t.TempDir(), "git clone -q "+repo+" .; "+script))
 }
 
 func TestGitInARunReadsNothing(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put(".gitignore", "*.log\n", "a", "1\n", "b", "1\n", "dir/c", "1\n")
 	c.ok("tenant", "set", "frugal", "--max-reads", "2")
-	const looks = "git status; git diff --stat b dir; git log --stat; git log dir; git rev-parse --show-toplevel; "
+	const looks = "git status; git diff --stat dir; git log --stat; git log dir; git rev-parse --show-toplevel; "
 	c.sh("echo 2 > a; git log b; "+looks, "--tenant", "frugal")
 	if receipt := c.run("git grep --text 1", "--tenant", "frugal"); receipt.Outcome != api.Aborted {
 		t.Fatalf("a search that the real git makes, which does read, got %v", receipt)
@@ -68,7 +65,11 @@ func TestGitInARunKeepsToReadPrefixes(t *testing.T) {
 	red := c.as("red")
 	got := red.sh(`exec 2>&1; git log -p; git log --stat -- closed closed/f; git diff HEAD; git show 0000002 || git show HEAD:closed/f || true
 		python3 -c 'import branchyard; b = branchyard.Branch(); print(b._call("changed", "2")); b._call("sides", "1", "closed/f")' || true`)
-	if contains(t, got, "Both", "+shown", "bad revision", "[]", "PermissionError"); strings.Contains(got, "secret") || strings.Contains(got, "closed/g") {
+	id := strings.TrimSpace(shell(t, ".", "echo secret | git hash-object --stdin"))
+	c.sh("git cat-file -p HEAD:closed/f") // so that the worker knows the id
+	got += red.sh(fmt.Sprintf(`exec 2>&1; git diff HEAD; git checkout -q main; git cat-file -p %s || git show %[1]s || true
+		git ls-tree -rt HEAD; git cat-file --batch-all-objects --batch; /usr/bin/git status -s`, id))
+	if contains(t, got, "Both", "+shown", "unknown revision", "[]", "PermissionError"); strings.Contains(got, "secret") || strings.Contains(got, "closed/g") {
 		t.Errorf("the tenant saw:\n%s", got)
 	}
 }
@@ -76,11 +77,8 @@ func TestGitInARunKeepsToReadPrefixes(t *testing.T) {
 func TestGitInARunLeavesTheRestToGit(t *testing.T) {
 	c := up(t)
 	c.put("dir/a", "1\n", "go.mod", "module example.com/m\n\ngo 1.21\n", "main.go", "package main\n\nfunc main() { println(`built`) }\n")
-	for _, command := range []string{"git push", "git rebase main", "git checkout -b x", "git init", "cd /tmp; git -C /workspace stash"} {
-		contains(t, c.exits(1, "run", "--", "sh", "-c", command).stderr, "not a git repository", "lands when the agent exits 0")
-	}
-	contains(t, c.exits(1, "run", "--", "git", "diff", "v1.0").stderr, "bad revision")
-	contains(t, c.exits(1, "run", "--", "git", "log", "--since=today").stderr, "--since is not among")
+	contains(t, c.exits(1, "run", "--", "git", "push").stderr, "lands when the agent exits 0")
+	contains(t, c.exits(1, "run", "--", "sh", "-c", "cd /tmp; git -C /workspace sparse-checkout set x").stderr, "does not work")
 	contains(t, c.sh(`git --version; git init -q /tmp/r; cd /tmp/r; git -c user.name=a -c user.email=a@b commit -q --allow-empty -m elsewhere
 		cd /workspace; git clone -q /tmp/r nested; git -C nested log --format='%s and nested'
 		cd dir; echo 2 > a; git diff --binary -- a | git apply -R; cd ..; rm -r nested; test -z "$(git status -s)"; git ls-files '*.go'`),
@@ -97,7 +95,7 @@ func TestGitInARunStagesAndCommitsAsGitDoes(t *testing.T) {
 		"dir/x", "x\n", "dir/y", "y\n", "old/p", "p\n", "old/q/r", "r\n", "other/z", "z\n")
 	shell(t, repo, "git init -q -b main; git config user.name a; git config user.email a@b; git add .; git commit -qm First")
 	c.ok("import", repo, "-m", "First")
-	const script = `show() { echo "== $1"; git status -s | sed 's/^??/ A/' | sort; git diff --cached --name-status; git log --format=%s; }
+	const script = `show() { echo "== $1"; git status -s; git diff --cached --name-status; git log --format=%s; }
 		echo 2 >> a; echo 2 >> b; echo new > new; echo x > x.log; git ls-files --others --exclude-standard; git ls-files -m
 		git add a c other; show add; git diff --cached; git diff b
 		echo 3 >> a; git diff a; git restore a; cat a; git restore --staged a; show unstaged
@@ -120,5 +118,4 @@ func TestGitInARunStagesAndCommitsAsGitDoes(t *testing.T) {
 		t.Errorf("with -m, the run's message is %q", got)
 	}
 	contains(t, c.exits(1, "run", "--", "sh", "-c", "echo > y.log; git add -f y.log").stderr, "never lands")
-	contains(t, c.exits(1, "run", "--", "git", "commit", "--amend", "-m", "x", "--allow-empty").stderr, "cannot be amended")
 }

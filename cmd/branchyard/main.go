@@ -3,20 +3,15 @@ package main
 
 import (
 	"os"
-	"path"
 
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cli/operate"
 	_ "github.com/branchyard/branchyard/internal/reexec/shims" // does the small jobs before other packages start
 	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/gitshim"
 )
 
 func main() {
-	if path.Base(os.Args[0]) == "git" {
-		os.Exit(gitshim.Main(os.Args[1:]))
-	}
 	if os.Args[0] == confine.GoCacheProgram {
 		os.Exit(buildcache.GoProgramMain(os.Args[1:]))
 	}

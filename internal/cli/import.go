@@ -62,6 +62,7 @@ From a folder inside a repository it leaves out what git ignores.`,
 	flags.StringVar(&options.Revision, "rev", "", "the git revision to import (default HEAD)")
 	flags.StringVar(&options.Base, "base", "", "merge from this git revision, in place of the merge base")
 	flags.BoolVar(&options.MergeLines, "merge-lines", false, "merge files that have no rule line by line, as git would")
+	flags.BoolVar(&options.NoHistory, "no-history", false, "show runs none of the repository's earlier commits")
 	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked, untracked or ignored")
 	return command
 }

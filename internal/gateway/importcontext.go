@@ -28,7 +28,7 @@ func contextMutations(entries []*api.ContextEntry, rules access.Rules) (mutation
 		switch {
 		case err != nil || key == "" || given[key]:
 			return nil, invalid("the context key %q is empty, badly quoted or given twice", entry.GetKey())
-		case !rules.CanWriteContext(key) && (key != access.Origins || !rules.Operator):
+		case !rules.CanImportContext(key):
 			return nil, denied("the tenant %q may not change the context key %q", rules.Tenant.Name, key)
 		}
 		if err := cmp.Or(limits.Check("a key's length", int64(len(key)), limits.KeyLength), limits.Check("a value's size", int64(len(entry.Value)), limits.ValueSize)); err != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/searchclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
@@ -94,6 +95,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
 	w.host.Lengths = new(lifecycle.AttemptLengths)
+	w.host.GitCache = gitrepo.NewCache(cacheBytes(memoryBytes) / 8)
 	w.host.Invalidations = newInvalidations(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)

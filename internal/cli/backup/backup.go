@@ -21,6 +21,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/cli/storedhistory"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
@@ -165,6 +166,12 @@ func (w *writer) putValues(ctx context.Context, cluster *client.Client, notes Gi
 	})
 	for _, entry := range append(restored, entries...) {
 		w.putValue(contextName, entry.Key, entry.Value)
+	}
+	err = storedhistory.Each(ctx, cluster, w.Version, func(key string, value []byte) {
+		w.putValue(contextName, key, value)
+	})
+	if err != nil && !errors.Is(err, client.ErrDenied) { // by a gateway that has not been upgraded yet
+		return err
 	}
 	counters, err := cluster.Counters(ctx, "", &w.Version)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/cli/storedhistory"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -172,6 +173,7 @@ func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error
 func (b *Backup) restoreValues(ctx context.Context, cluster *client.Client) error {
 	var batch []*api.Effect
 	size, imported := 0, len(b.submodules)
+	history := storedhistory.Writer{Cluster: cluster, Header: &api.ImportHeader{Message: b.message(), Restore: true}}
 	flush := func() error {
 		for effects := range slices.Chunk(batch, batchEffects) { // one counter may take any number
 			result, err := cluster.Run(ctx, &api.RunSpec{Message: b.message(), Effects: effects})
@@ -194,6 +196,9 @@ func (b *Backup) restoreValues(ctx context.Context, cluster *client.Client) erro
 		if err != nil {
 			return err
 		}
+		if header.Name == contextName && strings.HasPrefix(key, access.GitHistory) {
+			return history.Put(ctx, &api.ContextEntry{Key: key, Value: value})
+		}
 		if batch, err = appendEffects(batch, header.Name, key, value); err != nil {
 			return err
 		}
@@ -204,7 +209,7 @@ func (b *Backup) restoreValues(ctx context.Context, cluster *client.Client) erro
 	}); err != nil {
 		return err
 	}
-	return flush()
+	return errors.Join(flush(), history.Flush(ctx))
 }
 
 func appendEffects(effects []*api.Effect, kind, key string, value []byte) ([]*api.Effect, error) {

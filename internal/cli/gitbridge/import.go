@@ -27,6 +27,8 @@ type ImportOptions struct {
 	Base string
 	// MergeLines merges the files that have no rule line by line, as git would.
 	MergeLines bool
+	// NoHistory brings none of the revision's commits, and removes those that earlier imports brought.
+	NoHistory bool
 }
 
 // An importer merges one revision into one version of the workspace. Its paths start at the prefix.
@@ -38,6 +40,7 @@ type importer struct {
 	options  ImportOptions
 	revision string
 	plan     *plan
+	history  *historyChange
 	// export is the newest that the revision descends from, if any.
 	export string
 	// exportVersion is its version, if that is one of this cluster's.
@@ -78,6 +81,9 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 		header, err := i.prepare(cluster)
 		return header, i.changes, err
 	})
+	if err == nil && result.Receipt.GetOutcome() == api.Committed {
+		err = i.sendHistory(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +100,7 @@ func (i *importer) close() {
 	if i == nil {
 		return
 	}
+	i.history.discard()
 	if i.attributes != nil {
 		i.attributes.close()
 	}
@@ -125,7 +132,11 @@ func (i *importer) prepare(cluster *client.Client) (_ *api.ImportHeader, err err
 	if i.plan, err = i.mergeTrees(bases, base, theirs); err != nil {
 		return nil, err
 	}
-	return i.header(bases, i.plan)
+	header, err := i.header(bases, i.plan)
+	if err != nil {
+		return nil, err
+	}
+	return header, i.attachHistory(header)
 }
 
 // changes yields what the plan deletes and writes.

@@ -43,6 +43,8 @@ type repository struct {
 	sha256 bool
 	// detached keeps the signals of the caller's terminal from git.
 	detached bool
+	// shallowFile, if set, lists the commits that git takes to have no parents.
+	shallowFile string
 }
 
 // open returns the repository whose top is dir. Only here do the caller's settings count: they say whose repositories to trust.
@@ -88,6 +90,9 @@ func (r repository) environment(kept ...string) []string {
 func (r repository) command(args ...string) *exec.Cmd {
 	command := exec.CommandContext(r.ctx, "git", slices.Concat([]string{"-C", r.dir}, sealedSettings, args)...)
 	command.Env, command.SysProcAttr = append(r.environment(), sealedEnvironment...), &syscall.SysProcAttr{Setpgid: r.detached}
+	if r.shallowFile != "" {
+		command.Env = append(command.Env, "GIT_SHALLOW_FILE="+r.shallowFile)
+	}
 	return command
 }
 

@@ -1,6 +1,6 @@
 // Package shims is the part of package reexec that stands in for other programs, which in a sandbox are links to this
 // binary, and that supervises an open branch. It stands apart because what it imports would add a third
-// to every scripted agent's start. The stand-in for git imports so much that it starts from main.
+// to every scripted agent's start.
 package shims
 
 import (
@@ -8,6 +8,7 @@ import (
 	"path"
 
 	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
+	"github.com/branchyard/branchyard/internal/worker/sandbox/gitshim"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
 )
@@ -16,6 +17,8 @@ func init() {
 	switch program := path.Base(os.Args[0]); {
 	case searchshim.StandsInFor(program):
 		os.Exit(searchshim.Main(program, os.Args[1:]))
+	case gitshim.StandsInFor(program):
+		os.Exit(gitshim.Main(program, os.Args[1:]))
 	case len(os.Args) == 2 && os.Args[1] == supervisor.Command:
 		os.Exit(supervisor.Main())
 	}

@@ -87,6 +87,8 @@ type Branch struct {
 	mu      sync.Locker
 	failure error
 	sealed  *Effects
+	// repository supplies the files under GitDir. It may be nil.
+	repository Repository
 	// lostWrite is set once the seal has refused a write whose program cannot be told.
 	lostWrite bool
 	// granted has the files that a check's branch may change outside its tenant's prefixes.
@@ -169,6 +171,7 @@ func (b *Branch) enter(program func() string) error {
 	if tenant := b.world.Settings().Tenants[b.options.Tenant.GetName()]; tenant != nil {
 		b.rules.Tenant = tenant // its prefixes bind from when they are set
 	}
+	b.rules.OwnsGitDir = b.ownsGitDir()
 	return b.refusal()
 }
 

@@ -378,6 +378,9 @@ func (b *Branch) list(dir string) ([]Entry, error) {
 			return nil, syscall.ENOENT
 		}
 	}
+	if dir == "" && b.rules.OwnsGitDir {
+		names = slices.DeleteFunc(names, func(name Entry) bool { return name.Name == GitDir })
+	}
 	if !b.rules.CanRead(dir) {
 		names = slices.DeleteFunc(names, func(name Entry) bool { return !b.rules.CanSee(keys.Child(dir, name.Name)) })
 	}

@@ -23,10 +23,16 @@ type Entry struct {
 
 // Stat describes a path.
 func (f FS) Stat(path string) (agent.Info, error) {
+	if err := f.supply(path); err != nil {
+		return agent.Info{}, err
+	}
+	if f.IsServed(path) {
+		return f.Branch.repository.Stat(path)
+	}
 	return query(f.Branch, f.Program, "stat", path, func() (agent.Info, error) {
 		e, err := f.Branch.find(path, excusable)
 		if err != nil {
-			return agent.Info{}, err
+			return agent.Info{}, f.missingToGit(err)
 		}
 		return f.Branch.info(e)
 	})
@@ -34,6 +40,12 @@ func (f FS) Stat(path string) (agent.Info, error) {
 
 // List returns a directory's entries, sorted by name. It reads only their names and types.
 func (f FS) List(dir string) ([]Entry, error) {
+	if err := f.supply(dir + "/"); err != nil {
+		return nil, err
+	}
+	if f.IsServed(dir) {
+		return f.Branch.repository.List(dir)
+	}
 	return query(f.Branch, f.Program, "list", dir, func() ([]Entry, error) { return f.Branch.list(dir) })
 }
 
@@ -50,6 +62,9 @@ func (f FS) withFile(verb, path string, body func(*file) error) error {
 
 // ReadAt reads part of a file. A short count means the end of the file, and is not an error.
 func (f FS) ReadAt(path string, p []byte, offset int64) (int, error) {
+	if f.IsServed(path) {
+		return f.Branch.repository.ReadAt(path, p, offset)
+	}
 	return query(f.Branch, f.Program, "read", path, func() (int, error) {
 		found, err := f.Branch.findFile(path)
 		if err != nil {
@@ -169,7 +184,7 @@ func (f FS) add(verb, path string, body func(place *entry) (*entry, error)) (age
 // Create makes an empty file with the given permission bits. It fails with EEXIST if the path is taken.
 func (f FS) Create(path string, permissions uint32) (agent.Info, error) {
 	return f.add("create", path, func(place *entry) (*entry, error) {
-		return f.Branch.create(place, agent.ModeFile|permissions&0o777).entry, nil
+		return f.Branch.create(place, agent.ModeFile|f.permissionsAt(place, permissions&0o777)).entry, nil
 	})
 }
 

@@ -47,6 +47,11 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 		if matcher == nil {
 			matcher, scratch = gitignore.New(b.readIgnoreFile), map[*entry]bool{}
 		}
+		if b.inOwnGitDir(e.path) {
+			scratch[e] = true
+			ignored.Files--
+			continue
+		}
 		name, err := matcher.Ignores(e.path)
 		if err != nil {
 			return nil, Ignored{}, err

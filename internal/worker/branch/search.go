@@ -96,7 +96,7 @@ func (b *Branch) describe(query agent.Query) (*search.Search, *pb.Search, error)
 		return nil, nil, err
 	}
 	for _, e := range b.entries {
-		if !e.changed {
+		if !e.changed || b.inOwnGitDir(e.path) {
 			continue
 		}
 		own := &pb.Search_IgnoreFile{Path: e.path}
@@ -191,7 +191,8 @@ func (b *Branch) keep(s *recordedSearch) {
 // withOwnHits puts the branch's changes over the hits of its snapshot.
 func (b *Branch) withOwnHits(result *recordedSearch, hits []agent.Hit) (_ []agent.Hit, err error) {
 	own := slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool {
-		return !e.changed || e.path == result.Path || !access.Within(e.path, result.Path)
+		return !e.changed || e.path == result.Path || !access.Within(e.path, result.Path) ||
+			result.Path == "" && b.inOwnGitDir(e.path)
 	})
 	if len(own) > 0 {
 		hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool {

@@ -119,6 +119,11 @@ func (b *Branch) checkEmpty(e *entry) error {
 	if !b.rules.CanRead(e.path) {
 		return b.forbid("remove", e.path)
 	}
+	for _, child := range e.children {
+		if child.changed && child.exists() { // so the other names need not be read
+			return syscall.ENOTEMPTY
+		}
+	}
 	names, err := b.names(e.path)
 	if err == nil && len(names) > 0 {
 		return syscall.ENOTEMPTY

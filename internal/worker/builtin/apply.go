@@ -193,6 +193,9 @@ func changedMatches(then, now *branch.Branch, pattern string) (changed []string,
 }
 
 func (j *Job) redoValue(ctx context.Context, fork branch.Snapshot, m *pb.Mutation) error {
+	if isGitHistory(m) {
+		return j.Branch.SetMarker(m.Key, string(m.Value))
+	}
 	if isMarker(m) {
 		return j.redoMarker(m)
 	}

@@ -127,3 +127,5 @@ func (j *Job) revertedBy(version uint64, unmarked map[uint64][]*api.Receipt) (st
 func alreadyDone(by, done string) error {
 	return fmt.Errorf("run %s has %s already, so %w", by, done, ErrAlreadyDone)
 }
+
+func isGitHistory(m *pb.Mutation) bool { return strings.HasPrefix(m.Key, access.GitHistory) }

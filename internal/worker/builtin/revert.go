@@ -195,6 +195,9 @@ func (u *undoer) undoValue(version uint64, m *pb.Mutation) error {
 }
 
 func (u *undoer) undoContext(m *pb.Mutation) error {
+	if isGitHistory(m) { // an import stays in the history once it is undone
+		return nil
+	}
 	old, existed, err := u.before.ContextGet(u.ctx, m.Key)
 	if err != nil {
 		return err

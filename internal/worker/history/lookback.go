@@ -48,11 +48,11 @@ func (p Past) page(ctx context.Context, last uint64, limit int, paths []string) 
 	} else {
 		next = last - 1
 	}
-	ends, err := p.ends(ctx, next+1, last)
+	ends, err := p.Ends(ctx, next+1, last)
 	// Where the kept history starts inside the page, shorter pages close in on its start.
 	for errors.Is(err, storeclient.ErrCollected) && next+1 < last {
 		next += (last - next) / 2
-		ends, err = p.ends(ctx, next+1, last)
+		ends, err = p.Ends(ctx, next+1, last)
 	}
 	if err != nil {
 		return nil, 0, err
@@ -62,21 +62,26 @@ func (p Past) page(ctx context.Context, last uint64, limit int, paths []string) 
 			return commits, end.Commit.Version, nil
 		}
 		touches := false
-		err := p.eachFile(ctx, end, func(file string) bool {
+		err := p.EachFile(ctx, end, func(file string) bool {
 			touches = len(paths) == 0 || slices.ContainsFunc(paths, func(path string) bool { return access.Within(file, path) })
 			return !touches
 		})
 		if err != nil {
 			return commits, 0, err
 		}
-		if r := end.Receipt; touches {
-			commits = append(commits, agent.Commit{
-				Version: end.Commit.Version, UnixNs: r.EndedUnixNs,
-				Run: r.Id, Tenant: r.Tenant, Message: r.Message, Author: r.Author,
-			})
+		if touches {
+			commits = append(commits, CommitOf(end))
 		}
 	}
 	return commits, next, nil
+}
+
+// CommitOf describes the commit that a run ended with.
+func CommitOf(end *pb.End) agent.Commit {
+	r := end.Receipt
+	return agent.Commit{
+		Version: end.Commit.Version, UnixNs: r.EndedUnixNs, Run: r.Id, Tenant: r.Tenant, Message: r.Message, Author: r.Author,
+	}
 }
 
 // lastChange skips to the commit that last changed one of the paths, if all are files and so know their version.
@@ -98,7 +103,8 @@ func (p Past) lastChange(ctx context.Context, newest uint64, paths []string) (ve
 	return version, true, err
 }
 
-func (p Past) ends(ctx context.Context, first, last uint64) (ends []*pb.End, err error) {
+// Ends returns the records of the commits from version first to version last.
+func (p Past) Ends(ctx context.Context, first, last uint64) (ends []*pb.End, err error) {
 	for end, err := range p.History.Commits(ctx, p.Rules.Tenant.GetName(), first, last) {
 		if err != nil {
 			return nil, err
@@ -108,8 +114,8 @@ func (p Past) ends(ctx context.Context, first, last uint64) (ends []*pb.End, err
 	return ends, nil
 }
 
-// eachFile visits the readable files that a commit changed, until visit returns false.
-func (p Past) eachFile(ctx context.Context, end *pb.End, visit func(path string) bool) error {
+// EachFile visits the readable files that a commit changed, until visit returns false.
+func (p Past) EachFile(ctx context.Context, end *pb.End, visit func(path string) bool) error {
 	for m, err := range p.History.Mutations(ctx, p.Rules.Tenant.GetName(), end) {
 		if err != nil {
 			return err
@@ -134,9 +140,9 @@ func (p Past) Changed(ctx context.Context, version uint64) (paths []string, err 
 	if err := p.checkVersion(version); err != nil {
 		return nil, err
 	}
-	ends, err := p.ends(ctx, version, version)
+	ends, err := p.Ends(ctx, version, version)
 	for _, end := range ends {
-		err = p.eachFile(ctx, end, func(path string) bool {
+		err = p.EachFile(ctx, end, func(path string) bool {
 			paths = append(paths, path)
 			return true
 		})

@@ -90,6 +90,9 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		command.Env = append(command.Env, agent.SnapshotVariable+"="+s.origin.current)
 	}
 	command.HasScratch = len(s.start.scratch) > 0
+	if command.Mount != nil {
+		s.addRepository(command.Socket)
+	}
 	if s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command) {
 		command.Open, command.Socket = &Open{s}, openSocket{socket{s.branch, s}}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -47,6 +48,8 @@ type Host struct {
 	Invalidations Invalidations
 	// Without Searches, the search call fails.
 	Searches Searches
+	// Without GitCache, a branch has no git repository.
+	GitCache *gitrepo.Cache
 	// Without Lengths, no acceptance is deferred.
 	Lengths *AttemptLengths
 	// Without Admission, no attempt is interrupted.

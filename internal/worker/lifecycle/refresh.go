@@ -104,6 +104,7 @@ func (s *session) handOver(verdict error) {
 // report completes the result of a refresh.
 func (s *session) report(stale []agent.Stale) agent.Delivery {
 	s.watch.renew()
+	s.moveRepository()
 	if len(stale) > 0 {
 		s.refreshed++
 		_ = s.nameWinners(stale) // it fails only once the run is over

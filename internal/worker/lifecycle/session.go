@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -30,6 +31,8 @@ type session struct {
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	branch *branch.Branch
+	// repository is set once the branch has been mounted.
+	repository *gitrepo.Repository
 	// checked is the agent's branch, if this is the session of a check.
 	checked *branch.Branch
 	watch   watch

@@ -33,6 +33,7 @@ const (
 func (s *session) seal() (err error) {
 	if s.effects == nil {
 		defer s.watch.pause()()
+		s.takeGitMessage()
 		s.effects, err = s.branch.Seal()
 	}
 	return err

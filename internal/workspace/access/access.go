@@ -12,6 +12,8 @@ import (
 type Rules struct {
 	Tenant   *api.Tenant
 	Operator bool
+	// OwnsGitDir is set in a branch whose .git is all its own scratch.
+	OwnsGitDir bool
 }
 
 // Within reports whether path is dir or lies beneath it. The root is "".
@@ -32,7 +34,7 @@ func (r Rules) CanWrite(path string) bool {
 
 // CanRead reports whether the tenant may read path and everything under it, as it may under its write prefixes.
 func (r Rules) CanRead(path string) bool {
-	return len(r.Tenant.GetReadPrefixes()) == 0 || r.Operator ||
+	return len(r.Tenant.GetReadPrefixes()) == 0 || r.Operator || r.OwnsGitDir && Within(path, ".git") ||
 		withinAny(path, r.Tenant.ReadPrefixes) || withinAny(path, r.Tenant.WritePrefixes)
 }
 
@@ -49,7 +51,9 @@ const MarkerPrefix = "private/(branchyard)/"
 const Origins = MarkerPrefix + "origins"
 
 // CanAskContext is CanUseContext for a key that a client asks for by name. Anyone may ask for the origins.
-func (r Rules) CanAskContext(key string) bool { return key == Origins || r.CanUseContext(key) }
+func (r Rules) CanAskContext(key string) bool {
+	return key == Origins || r.CanUseContext(key) || strings.HasPrefix(key, GitHistory) && r.CanRead("")
+}
 
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
 // A git note is for those who can see the path that it is about.

@@ -12,6 +12,10 @@ const (
 	GitRestored = "git-restored/"
 )
 
+// GitHistory begins the context keys that hold an imported history. No listing shows them and no run may use them.
+// A client that may read every path may ask for them by name, and one that may write every path may import them.
+const GitHistory = MarkerPrefix + "git-history/"
+
 // GitTrailer comes before the revision in the message of a commit that imported one.
 const GitTrailer = "Git-Commit: "
 
@@ -25,6 +29,12 @@ func GitNotePath(key string) (path string, isNote bool) {
 		return "", true
 	}
 	return strings.CutPrefix(key, GitSubmodules)
+}
+
+// CanImportContext is CanWriteContext for a key that comes with an import.
+func (r Rules) CanImportContext(key string) bool {
+	return r.CanWriteContext(key) || key == Origins && r.Operator ||
+		strings.HasPrefix(key, GitHistory) && r.CanWrite("") && r.CanRead("")
 }
 
 // CanWriteContext is CanUseContext, but a git note steers what imports and exports do to its path,

@@ -1,9 +1,7 @@
-// Package gitshim is the git that a sandbox has on its PATH.
+// Package gitshim is the git that a sandbox has on its PATH. It runs the real git.
 //
-// A workspace is not a git repository, and making it one would mean reading every file, so that the run would
-// conflict with every other. Instead, status, diff and log ask the branch what changed, put only those files
-// into a throwaway repository, and let the real git print them. So its options and formats work unchanged.
-// Outside the workspace this program just becomes the real git.
+// Left to itself, git would look at every file in the workspace, and the run would conflict with every other. So this
+// program first asks the worker for an index that says which files are unchanged. Package gitrepo is the other end.
 package gitshim
 
 import (
@@ -18,38 +16,50 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 )
 
-const exitFatal = 128 // as git's
+const (
+	exitFatal = 128 // as git's
+	gitDir    = confine.Workspace + "/.git"
+)
 
-// errNo is the answer of a command that says no by exiting 1.
-var errNo = errors.New("no")
+var programs = map[string]func(args []string) error{"git": run, monitorProgram: monitor, remoteProgram: serveRemote}
 
-// A shim is one command.
-type shim struct {
-	git     string   // the real one
-	dir     string   // where the command runs, relative to the workspace
-	options []string // those before the command's name, without -C
-	local   *local
-}
+// StandsInFor reports whether Main knows a program.
+func StandsInFor(program string) bool { return programs[program] != nil }
 
-// Main runs git with these arguments, and returns its exit code.
-func Main(args []string) int {
-	err := run(args)
-	if exit, ok := err.(*exec.ExitError); ok { //nolint:errorlint // a wrapped one is a failure of ours
-		return exit.ExitCode()
+// Main runs git, or one of the programs that it calls, and returns its exit code.
+func Main(program string, args []string) int {
+	err := programs[program](args)
+	if err == nil {
+		return 0
 	}
-	if errors.Is(err, errNo) {
-		return 1
-	}
-	if err != nil {
+	exit, fromGit := err.(*exec.ExitError) //nolint:errorlint // a wrapped one is a failure of ours
+	if !fromGit {
 		fmt.Fprintln(os.Stderr, "fatal:", err)
 		return exitFatal
 	}
-	return 0
+	if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
+		return exitFatal + int(status.Signal())
+	}
+	return exit.ExitCode()
+}
+
+// A command is one use of git.
+type command struct {
+	git string // the real one
+	dir string // where it runs, after -C
+	// options come before its name, without -C, and args after.
+	options, args []string
+	name          string
+	// repository and workTree are those that an option or a variable names, if any.
+	repository, workTree string
+
+	traits
+	worker *worker
 }
 
 func run(args []string) error {
@@ -57,92 +67,74 @@ func run(args []string) error {
 	if err != nil {
 		return err
 	}
+	nested := forgetCaller()
 	become := func(args ...string) error { return syscall.Exec(git, append([]string{git}, args...), os.Environ()) }
-	dir, options, command, err := splitArguments(args)
-	if err != nil || len(command) == 0 || !inWorkspace(dir) || namesRepository(options) {
+	c, err := parseCommand(args)
+	if err != nil || c.needsNoRepository() {
 		return become(args...)
 	}
-	if code, answered := searchshim.Git(dir, options, command); answered {
-		os.Exit(code)
-	}
-	s := &shim{git: git, dir: relative(dir), options: options}
-	name, rest := command[0], command[1:]
-	switch {
-	case needsNoRepository(dir, name, rest):
+	c.git, c.traits = git, traitsOf(c.name, c.args)
+	switch c.locate() {
+	case otherRepository:
 		return become(args...)
-	case name == "grep" && slices.Contains(rest, "--no-index"):
-		return become(slices.Concat(args[:len(args)-len(rest)], []string{"--exclude-standard"}, rest)...)
-	}
-	return reportRefusal(name, s.answer(name, rest))
-}
-
-func (s *shim) answer(name string, args []string) error {
-	answer, known := commands[name]
-	if !known {
-		return unsupported("git " + name)
-	}
-	branch, err := agent.Dial(confine.SocketPath) // a build tool may have cleared the environment
-	if err != nil {
-		return err
-	}
-	defer branch.Close()
-	if s.local, err = loadLocal(branch); err != nil {
-		return err
-	}
-	return answer(s, s.withFullFiles(name, args))
-}
-
-var commands = map[string]func(*shim, []string) error{
-	"status":     (*shim).status,
-	"diff":       (*shim).diff,
-	"diff-files": diffPlumbing(0),
-	"diff-index": diffPlumbing(1),
-	"diff-tree":  (*shim).diffTree,
-	"log":        (*shim).log,
-	"show":       (*shim).show,
-	"apply":      (*shim).apply,
-	"ls-files":   (*shim).listFiles,
-	"grep":       (*shim).grep,
-	"rev-parse":  (*shim).revParse,
-	"rev-list":   (*shim).revList,
-	"merge-base": (*shim).mergeBase,
-	"branch":     (*shim).branch,
-	"add":        (*shim).add,
-	"rm":         (*shim).remove,
-	"mv":         (*shim).move,
-	"checkout":   (*shim).checkout,
-	"restore":    edits("restore"),
-	"reset":      edits("reset"),
-	"clean":      edits("clean"),
-	"commit":     edits("commit"),
-}
-
-func unsupported(what string) error {
-	return fmt.Errorf(`%s does not work in %s, which is a Branchyard branch and not a git repository.
-There are no other branches, and nothing to push: every change lands when the agent exits 0.
-These work here: git status, diff, log, show, grep, ls-files, apply, rev-parse, rev-list, merge-base,
-add, mv, rm, restore, reset, clean and commit.
-All of git works in other folders, such as /tmp`, what, confine.Workspace)
-}
-
-// splitArguments separates git's own options from the command, and follows -C.
-func splitArguments(args []string) (dir string, options, command []string, err error) {
-	dir, err = syscall.Getwd() // os.Getwd would look at the folder, which is a read
-	for len(args) > 0 && strings.HasPrefix(args[0], "-") {
-		width := 1
-		if len(args) > 1 && slices.Contains([]string{"-C", "-c", "--git-dir", "--work-tree", "--namespace"}, args[0]) {
-			width = 2
+	case otherWorkTree:
+		c.traits = traits{history: c.history, revisions: true, ownIndex: true, refusal: c.refusal}
+	case workspace:
+		code, answered := searchshim.Git(c.dir, c.options, append([]string{c.name}, c.args...))
+		if answered {
+			os.Exit(code)
 		}
-		if args[0] == "-C" && width == 2 {
-			if dir = resolve(dir, args[1]); err == nil {
-				err = syscall.Access(dir+"/.", unix.X_OK)
-			}
-		} else {
-			options = append(options, args[:width]...)
+		if c.name == "grep" && hasOption(c.args, "--no-index") {
+			return become(slices.Concat(args[:len(args)-len(c.args)], []string{"--exclude-standard"}, c.args)...)
+		}
+	}
+	if c.worker, err = dial(); err != nil {
+		return err
+	}
+	request := c.request()
+	request.Nested = nested
+	opened, err := c.worker.call(gitcall.Open, request)
+	if err == nil && !opened.Supplied {
+		return become(args...)
+	}
+	if err == nil {
+		err = c.execute(request, opened)
+	}
+	return c.reportFailure(err)
+}
+
+// parseCommand separates git's own options from the command, and follows -C.
+func parseCommand(args []string) (c *command, err error) {
+	c = &command{repository: os.Getenv("GIT_DIR"), workTree: os.Getenv("GIT_WORK_TREE")}
+	c.dir, err = syscall.Getwd() // os.Getwd would look at the folder, which is a read
+	takesValue := []string{"-C", "-c", "--git-dir", "--work-tree", "--namespace", "--config-env", "--attr-source"}
+	for err == nil && len(args) > 0 && strings.HasPrefix(args[0], "-") {
+		name, value, _ := strings.Cut(args[0], "=")
+		width := 1
+		if len(args) > 1 && slices.Contains(takesValue, args[0]) {
+			value, width = args[1], 2
+		}
+		switch name {
+		case "-C":
+			c.dir, err = realPath(resolve(c.dir, value))
+		case "--git-dir":
+			c.repository = value
+		case "--work-tree":
+			c.workTree = value
+		default:
+			c.options = append(c.options, args[:width]...)
 		}
 		args = args[width:]
 	}
-	return dir, options, args, err
+	if len(args) > 0 {
+		c.name, c.args = args[0], args[1:]
+	}
+	return c, err
+}
+
+func realPath(dir string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(dir)
+	return resolved, errors.Join(err, syscall.Access(dir+"/.", unix.X_OK))
 }
 
 func resolve(dir, path string) string {
@@ -152,42 +144,53 @@ func resolve(dir, path string) string {
 	return filepath.Join(dir, path)
 }
 
-// relative returns the workspace's name for a clean path within it.
-func relative(path string) string {
-	return strings.TrimPrefix(strings.TrimPrefix(path, confine.Workspace), "/")
+// relative returns the workspace's name for a clean path, and whether it is within it.
+func relative(path string) (string, bool) {
+	rest, within := strings.CutPrefix(path+"/", confine.Workspace+"/")
+	return strings.TrimSuffix(rest, "/"), within
 }
 
-func within(path, dir string) bool { return dir == "" || strings.HasPrefix(path+"/", dir+"/") }
+func absolute(path string) string { return filepath.Join(confine.Workspace, path) }
 
-// inWorkspace reports whether dir is in the workspace, and not in a repository that the agent has put there.
-// Looking for .git is a read that cannot go stale, since no run commits that name.
-func inWorkspace(dir string) bool {
-	for ; within(dir, confine.Workspace); dir = filepath.Dir(dir) {
-		if dir == confine.Workspace {
-			return true
+func (c *command) needsNoRepository() bool {
+	return slices.Contains([]string{"", "clone", "init", "help", "version", "merge-file", "check-ref-format"}, c.name) ||
+		slices.Contains(c.options, "--help") || slices.Contains(c.options, "--version") ||
+		c.name == "diff" && hasOption(c.args, "--no-index")
+}
+
+// A location is what a command works on.
+type location int
+
+const (
+	workspace location = iota
+	// otherWorkTree has the workspace's repository, as after `git worktree add`.
+	otherWorkTree
+	otherRepository
+)
+
+// locate finds the repository as git will. Looking for .git is a read that cannot go stale: no run commits that name.
+func (c *command) locate() location {
+	top, repository := c.dir, resolve(c.dir, c.repository)
+	for ; c.repository == ""; top = filepath.Dir(top) {
+		if repository = filepath.Join(top, ".git"); top == confine.Workspace || top == "/" {
+			break
 		}
-		if _, err := os.Lstat(filepath.Join(dir, ".git")); err == nil {
+		if _, err := os.Lstat(repository); err == nil {
 			break
 		}
 	}
-	return false
-}
-
-func namesRepository(options []string) bool {
-	return os.Getenv("GIT_DIR") != "" || slices.ContainsFunc(options, func(option string) bool {
-		return strings.HasPrefix(option, "--git-dir") || option == "--help" || option == "--version"
-	})
-}
-
-func needsNoRepository(dir, name string, args []string) bool {
-	switch name {
-	case "clone", "config", "help", "version", "ls-remote", "hash-object", "merge-file", "check-ref-format":
-		return true
-	case "init":
-		if len(args) > 0 && !strings.HasPrefix(args[len(args)-1], "-") && (len(args) == 1 || args[len(args)-2] != "-b") {
-			dir = resolve(dir, args[len(args)-1])
-		}
-		return dir != confine.Workspace
+	if c.workTree != "" {
+		top = resolve(c.dir, c.workTree)
 	}
-	return name == "diff" && slices.Contains(args, "--no-index")
+	if repository == gitDir && top == confine.Workspace && !strings.HasPrefix(c.dir+"/", gitDir+"/") {
+		if _, within := relative(c.dir); within {
+			c.repository, c.workTree = "", ""
+			return workspace
+		}
+	}
+	link, _ := os.ReadFile(repository)
+	if strings.HasPrefix(repository+"/", gitDir+"/") || strings.HasPrefix(string(link), "gitdir: "+gitDir+"/") {
+		return otherWorkTree
+	}
+	return otherRepository
 }

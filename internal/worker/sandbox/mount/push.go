@@ -48,7 +48,7 @@ func (t *tree) referenceUnseen(dir *node, entry fuse.DirEntry) *node {
 func (m *Mount) planPush(r request, info agent.Info) {
 	n := r.node
 	n.pushBytes = 0
-	if !n.seen && pushable(info) && (m.window.take() || n.preloaded) {
+	if !n.seen && pushable(info) && !r.fs.IsServed(r.path) && (m.window.take() || n.preloaded) {
 		if n.pushBytes = int(info.Size); n.placeholder {
 			m.push(r, padding(n.pushBytes))
 		}

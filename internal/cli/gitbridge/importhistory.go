@@ -1,0 +1,154 @@
+package gitbridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/cli/storedhistory"
+	"github.com/branchyard/branchyard/internal/workspace/githistory"
+)
+
+// A historyChange is what an import does to the history that runs see.
+type historyChange struct {
+	before, after githistory.Manifest
+	// dir has the files of the new pack.
+	dir string
+}
+
+// planHistory sets i.history, unless the import leaves the history as it is. Only a whole SHA-1 repository that is
+// imported into the root brings one. A revision that descends from an export would bring the trunk's own commits again.
+func (i *importer) planHistory() error {
+	if i.options.Prefix != "" || !i.rules.CanImportContext(githistory.ManifestKey) {
+		return nil
+	}
+	before, err := storedhistory.Manifest(i.ctx, i.Client, i.head)
+	if errors.Is(err, client.ErrDenied) { // by a gateway that has not been upgraded yet
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if i.options.NoHistory {
+		if len(before.Packs) > 0 {
+			i.history = &historyChange{before: before}
+		}
+		return nil
+	}
+	promisor, err := i.repo.promisor()
+	hasRevision := slices.ContainsFunc(before.Packs, func(p githistory.Pack) bool { return p.Revision == i.revision })
+	if err != nil || hasRevision || promisor != "" || i.repo.sha256 || i.export != "" {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "branchyard-history-")
+	if err != nil {
+		return err
+	}
+	after, packed, err := (&packer{repo: i.repo, dir: dir, revision: i.revision}).pack(before, historyBytes)
+	if packed {
+		i.history = &historyChange{before, after, dir}
+		return nil
+	}
+	if err != nil {
+		err = fmt.Errorf("the history cannot be read, and --no-history leaves it out: %w", err)
+	}
+	return errors.Join(err, os.RemoveAll(dir))
+}
+
+// discard removes the pack. The change may be nil.
+func (h *historyChange) discard() {
+	if h != nil && h.dir != "" {
+		os.RemoveAll(h.dir)
+	}
+}
+
+func (h *historyChange) newFiles() []githistory.File {
+	files := h.after.Files()
+	return files[max(0, len(files)-2):]
+}
+
+// fitsInImport reports whether the change is small enough to land with the files. Otherwise it follows them.
+func (h *historyChange) fitsInImport() bool {
+	var size int64
+	for _, file := range h.newFiles() {
+		size += file.Size
+	}
+	return size <= storedhistory.BatchBytes
+}
+
+// each visits the context entries that make the change, in an order in which the history is whole after each.
+func (h *historyChange) each(visit func(*api.ContextEntry) error) error {
+	for _, file := range h.newFiles() {
+		if err := eachPart(filepath.Join(h.dir, file.Name), file, visit); err != nil {
+			return err
+		}
+	}
+	err := visit(&api.ContextEntry{Key: githistory.ManifestKey, Value: h.after.Encode()})
+	kept := h.after.Keys()
+	for _, key := range h.before.Keys() {
+		if err == nil && !slices.Contains(kept, key) {
+			err = visit(&api.ContextEntry{Key: key})
+		}
+	}
+	return err
+}
+
+func eachPart(path string, file githistory.File, visit func(*api.ContextEntry) error) error {
+	reader, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for offset := int64(0); offset < file.Size; offset += githistory.PartSize {
+		part := make([]byte, min(githistory.PartSize, file.Size-offset))
+		if _, err := io.ReadFull(reader, part); err != nil {
+			return err
+		}
+		if err := visit(&api.ContextEntry{Key: file.Key(offset), Value: part}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attachHistory adds a small change of the history to the import's own commit.
+func (i *importer) attachHistory(header *api.ImportHeader) error {
+	if len(header.Conflicts) > 0 {
+		return nil
+	}
+	if err := i.planHistory(); err != nil || i.history == nil || !i.history.fitsInImport() {
+		return err
+	}
+	if len(header.ContextReads) == 0 { // otherwise it conflicts with other imports already
+		header.ContextReads = []string{githistory.ManifestKey}
+	}
+	return i.history.each(func(entry *api.ContextEntry) error {
+		header.Context = append(header.Context, entry)
+		return nil
+	})
+}
+
+// sendHistory sends a larger one, once the import has landed.
+func (i *importer) sendHistory(ctx context.Context) error {
+	if i.history == nil || i.history.fitsInImport() {
+		return nil
+	}
+	writer := storedhistory.Writer{Cluster: i.Client, Header: &api.ImportHeader{
+		Tenant: i.options.Tenant, Message: "Import the history of " + i.revision,
+		Base: &i.head, ContextReads: []string{githistory.ManifestKey},
+	}}
+	err := i.history.each(func(entry *api.ContextEntry) error { return writer.Put(ctx, entry) })
+	if err == nil {
+		err = writer.Flush(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the files are imported, but not their history, so import again: %w", err)
+	}
+	return nil
+}

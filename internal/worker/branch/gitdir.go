@@ -1,0 +1,192 @@
+package branch
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
+
+// GitDir is where the mount has the workspace's repository. It is scratch, and no listing or search shows it.
+const GitDir = ".git"
+
+// A Repository makes up the files under GitDir when a program first looks for them. It is called with no lock held.
+type Repository interface {
+	// Supply writes whatever should be at a path by now, and is not.
+	Supply(path string) error
+	// Stat, List and ReadAt answer for FS under gitcall.Served, which the branch knows nothing of.
+	Stat(path string) (agent.Info, error)
+	List(dir string) ([]Entry, error)
+	ReadAt(path string, p []byte, offset int64) (int, error)
+}
+
+// SetRepository must come before the branch is mounted.
+func (b *Branch) SetRepository(repository Repository) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.repository = repository
+}
+
+// ClaimGitDir reports whether GitDir is free for a repository: the workspace has none, and the agent has made or
+// removed none. Its read cannot go stale, since no run commits that name.
+func (b *Branch) ClaimGitDir() (free bool, err error) {
+	return call(b, nil, "stat", GitDir, func() (bool, error) {
+		defer b.liftQuota()()
+		e, err := b.resolve(GitDir, strict)
+		return err == nil && !e.exists() && !e.changed, err
+	})
+}
+
+// ownsGitDir reports whether all under GitDir is the branch's own, so that the tenant's prefixes need not cover it.
+func (b *Branch) ownsGitDir() bool {
+	return b.repository != nil && b.paths[GitDir].bare() && !b.paths[GitDir].wasFile()
+}
+
+func (b *Branch) inOwnGitDir(path string) bool {
+	return b.rules.OwnsGitDir && access.Within(path, GitDir)
+}
+
+// IsServed reports whether a path is the repository's to answer for. Reading such a file may be a read of another.
+func (f FS) IsServed(path string) bool {
+	return f.Branch.repository != nil && access.Within(path, gitcall.Served)
+}
+
+// supply comes before a path is looked up or listed.
+func (f FS) supply(path string) error {
+	if f.isGitSetting(path) {
+		return f.Branch.NoteReads([]string{path})
+	}
+	if f.Branch.repository == nil || !access.Within(path, GitDir) {
+		return nil
+	}
+	return f.Branch.repository.Supply(path)
+}
+
+func (f FS) calledByGit() bool { return f.Program != nil && f.Program() == "git" }
+
+// isGitSetting reports whether git is looking for one of its own files, which uses no quota.
+func (f FS) isGitSetting(path string) bool {
+	return slices.Contains([]string{".gitattributes", ".gitmodules", ".mailmap"}, baseName(path)) && f.calledByGit()
+}
+
+// missingToGit has git find nothing where the tenant may not look. It makes sure that no file has the name of a
+// revision, and gives up if it cannot tell.
+func (f FS) missingToGit(err error) error {
+	if errors.Is(err, ErrForbidden) && f.calledByGit() {
+		return syscall.ENOENT
+	}
+	return err
+}
+
+// permissionsAt returns those of a new file. Git rewrites a file by making it anew, and knows only whether it is
+// executable, so the rest stay as they were committed.
+func (f FS) permissionsAt(place *entry, asked uint32) uint32 {
+	const known = agent.ModeType | 0o100
+	committed := place.base.GetMode()
+	if committed&known == (agent.ModeFile|asked)&known && committed&0o777 != asked && f.calledByGit() {
+		return committed & 0o777
+	}
+	return asked
+}
+
+// NoteReads records reads of the files at some paths, and uses no quota. It passes over those that may not be read.
+func (b *Branch) NoteReads(paths []string) error {
+	return b.do(nil, "read the history of", ".", func() error {
+		defer b.liftQuota()()
+		for _, path := range paths {
+			if b.checkPath(path) != nil || !b.rules.CanRead(path) {
+				continue
+			}
+			if _, err := b.find(path, excusable); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// MoveOrigin has the history end at a version that the snapshot has reached.
+func (b *Branch) MoveOrigin(version uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.options.Version = max(b.options.Version, version)
+}
+
+// Side describes the file that the run leaves at a path, without its content.
+func (c *Checkout) Side(path string) agent.Side {
+	if committed := c.committed[path]; committed != nil {
+		return agent.Side{Mode: committed.mode, Size: committed.size()}
+	}
+	return agent.Side{}
+}
+
+// Peek reads part of that file, and records nothing. Whoever shows it must.
+func (c *Checkout) Peek(path string, p []byte, offset int64) (int, error) {
+	b := c.branch
+	return call(b, nil, "read", path, func() (int, error) { return b.readAt(c.committed[path], p, offset) })
+}
+
+// OwnsGitDir reports whether the workspace is known to have nothing at GitDir.
+func (b *Branch) OwnsGitDir() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.ownsGitDir()
+}
+
+// SyncGitDir has the mount write what it holds back under GitDir.
+func (b *Branch) SyncGitDir() { b.sync(GitDir) }
+
+// Invalidate has the mount forget the names in some directories.
+func (b *Branch) Invalidate(dirs []string) error {
+	mirror := b.mirror.Load()
+	if mirror == nil || len(dirs) == 0 {
+		return nil
+	}
+	return (*mirror).Change(nil, func() []string { return dirs })
+}
+
+// IgnoredNames returns the names of the branch's scratch, as in Ignored.
+func (b *Branch) IgnoredNames() ([]string, error) {
+	return call(b, nil, "list the changes in", ".", func() ([]string, error) {
+		_, ignored, err := b.findScratch()
+		return slices.DeleteFunc(ignored.Names, func(name string) bool { // a check is told of the agent's too
+			e := b.paths[strings.TrimSuffix(name, "/")]
+			return e == nil || !e.exists()
+		}), err
+	})
+}
+
+// ScratchAmong returns those of some paths that have a file which is scratch.
+func (b *Branch) ScratchAmong(paths []string) ([]string, error) {
+	return call(b, nil, "list the changes in", ".", func() ([]string, error) {
+		scratch, _, err := b.findScratch()
+		return slices.DeleteFunc(paths, func(path string) bool { return !scratch[b.paths[path]] }), err
+	})
+}
+
+// DirsWithoutOwnFiles lists the directories that the branch has made or taken something from, and put nothing in.
+// It leaves out those under some of IgnoredNames.
+func (b *Branch) DirsWithoutOwnFiles(ignored []string) (dirs []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range b.entries {
+		touched := e.dir || e.isDir() && len(e.children) > 0
+		if touched && !slices.ContainsFunc(slices.Collect(maps.Values(e.children)), (*entry).exists) {
+			dirs = append(dirs, e.path)
+		}
+	}
+	return slices.DeleteFunc(dirs, func(dir string) bool {
+		found := gitignore.InGitDir(dir)
+		for ; dir != "" && !found; dir = keys.Parent(dir) {
+			_, found = slices.BinarySearch(ignored, dir+"/")
+		}
+		return found
+	})
+}

@@ -1,0 +1,165 @@
+// Package gitcall has the calls that a sandbox's git makes to its worker, and the paths that they agree on.
+// Both ends are one binary, so none of this is kept between releases.
+package gitcall
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+)
+
+// Paths within the workspace.
+const (
+	// OwnDir is in a repository that the worker has supplied.
+	OwnDir = ".git/branchyard"
+	// Index is the sparse index. Programs that do not go through the sandbox's git get a full one, at .git/index.
+	Index = OwnDir + "/index"
+	// Defaults has the settings that any other may override.
+	Defaults = OwnDir + "/defaults"
+	// Served holds the two directories of objects, which are made up as they are read.
+	Served = OwnDir + "/objects"
+	// Files is the one that git uses by itself. Reading a blob there is a read of the file.
+	Files = Served + "/files"
+	// History has the same objects, whose reads are not recorded, and the packs of an imported history.
+	History = Served + "/history"
+)
+
+// The calls. Each takes a Request and returns a Reply.
+const (
+	// Open comes first. It brings the repository up to date with the branch.
+	Open = "git_open"
+	// Prepare makes ready what the command needs, and returns its index.
+	Prepare = "git_prepare"
+	// Keep turns an index that a command has changed into the sparse one.
+	Keep = "git_keep"
+	// Monitor returns a new token, and as Dirty the files that may have changed since an older one.
+	Monitor = "git_monitor"
+)
+
+// The shapes of an index.
+const (
+	// NoIndex is for a command that needs none.
+	NoIndex = ""
+	// Sparse has one entry for each directory that the run has left alone.
+	Sparse = "sparse"
+	// Partial leaves those out, for a command that would otherwise expand them.
+	Partial = "partial"
+)
+
+// A Request describes a command. Its paths start at the workspace's root, and need not exist.
+type Request struct {
+	// Nested says that another git command is waiting for this one.
+	Nested bool
+	// Paths are those that the command's words may name.
+	Paths []string
+	// Subtrees are the directories of which it needs every file. ListsNames says that their names are a read.
+	Subtrees   []string
+	ListsNames bool
+	// Objects are the ids of the commits and trees that it names. Literal are those of them that it names by id.
+	Objects, Literal []string
+	// ReadsHistory says that it uses the directory History. FollowsFiles says that it lists commits.
+	ReadsHistory, FollowsFiles bool
+	// ChecksOut says that it may put those objects in the index. Parents says that it uses their parents too.
+	ChecksOut, Parents bool
+	// WritesTree asks for the tree of the index.
+	WritesTree bool
+
+	Shape string
+	// AssumeUnchanged gives that flag to the index's clean entries.
+	AssumeUnchanged bool
+	// Index is the one to start from, if it is not the repository's. Omitted are the directories that it leaves out.
+	Index   []byte
+	Omitted []string
+	// Trunk and Token are those of an earlier reply.
+	Trunk, Token string
+}
+
+// A Reply has what a command needs.
+type Reply struct {
+	// Supplied says that the workspace's repository is the worker's, and not one that the agent or an import made.
+	Supplied bool
+	Checking bool
+	// Trunk is the id of the newest commit that has landed.
+	Trunk string
+	Token string
+	// Tree is the id that was asked for, unless the index has a conflict or an intent to add.
+	Tree string
+	// Grafts is the path of a file of those, if the command needs one.
+	Grafts string
+
+	// Shape is the one that was asked for, or else Partial with nothing omitted.
+	Shape   string
+	Index   []byte
+	Omitted []string
+	// Of the index's files, Clean have not changed, Staged have and are as it says, and Dirty are for git to compare.
+	Clean, Staged, Dirty []string
+	// Untracked are the other files that may land. Ignored are scratch, and a directory among them ends in a slash.
+	Untracked, Ignored []string
+	// Dirs are the directories that may be empty.
+	Dirs []string
+}
+
+// A Message is a Request or a Reply.
+type Message interface{ fields() []any }
+
+func (r *Request) fields() []any {
+	return []any{
+		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Literal, &r.ReadsHistory, &r.ChecksOut, &r.Parents,
+		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
+		&r.FollowsFiles, &r.Trunk, &r.Token,
+	}
+}
+
+func (r *Reply) fields() []any {
+	return []any{
+		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape,
+		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs,
+	}
+}
+
+// Encode returns the fields of a frame.
+func Encode(message Message) [][]byte {
+	fields := message.fields()
+	frame := make([][]byte, len(fields))
+	for i, field := range fields {
+		switch field := field.(type) {
+		case *bool:
+			frame[i] = fmt.Append(nil, *field)
+		case *string:
+			frame[i] = []byte(*field)
+		case *[]byte:
+			frame[i] = *field
+		case *[]string:
+			for _, text := range *field {
+				frame[i] = append(append(frame[i], text...), 0)
+			}
+		}
+	}
+	return frame
+}
+
+// Decode undoes Encode.
+func Decode(frame [][]byte, message Message) error {
+	const maxList = 1 << 22
+	fields := message.fields()
+	if len(frame) != len(fields) {
+		return fmt.Errorf("a call of git's has %d fields, not %d: %w", len(fields), len(frame), syscall.EINVAL)
+	}
+	for i, field := range fields {
+		switch field := field.(type) {
+		case *bool:
+			*field = string(frame[i]) == "true"
+		case *string:
+			*field = string(frame[i])
+		case *[]byte:
+			*field = frame[i]
+		case *[]string:
+			list := strings.SplitN(string(frame[i]), "\x00", maxList+1)
+			if list[len(list)-1] != "" {
+				return fmt.Errorf("a call of git's has lists of at most %d paths: %w", maxList, syscall.EINVAL)
+			}
+			*field = list[:len(list)-1]
+		}
+	}
+	return nil
+}

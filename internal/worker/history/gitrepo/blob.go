@@ -1,0 +1,177 @@
+package gitrepo
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/internal/base/cache"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// hashedSize is the size of the largest file that has its true id. A larger one is not fetched just to name it.
+	hashedSize = 8 << 20
+	// lookupBatch is how many small files are fetched in one call.
+	lookupBatch = 256
+)
+
+// A Cache is shared by a worker's repositories. It holds the ids of files, and parts of imported packs.
+type Cache struct {
+	mu     sync.Mutex
+	values *cache.Cache[cacheKey, []byte]
+}
+
+// A cacheKey is a path and the version that wrote it, or the context key of a part of a pack.
+type cacheKey struct {
+	space   pb.Space
+	name    string
+	version uint64
+}
+
+// NewCache returns a cache of about so many bytes.
+func NewCache(capacity int64) *Cache { return &Cache{values: cache.New[cacheKey, []byte](capacity)} }
+
+func (c *Cache) get(key cacheKey) ([]byte, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.values.Get(key)
+}
+
+func (c *Cache) put(key cacheKey, value []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.values.Put(key, value, int64(len(key.name)+len(value)+pathBytes))
+}
+
+// A blob is one state of a file.
+type blob struct {
+	r    *Repository
+	path string
+	mode uint32
+	size int64
+	// It is in a check's own commit, or else was written at one version and is read at another.
+	pending         bool
+	written, readAt uint64
+	id              gitformat.ID
+}
+
+func (r *Repository) at(version uint64) branch.Snapshot {
+	return r.Stores.At(r.Rules().Tenant.GetName(), version)
+}
+
+func (r *Repository) storedBlob(path string, version uint64, entry *pb.Entry) *blob {
+	return &blob{r: r, path: path, mode: entry.Mode, size: int64(entry.Size), written: entry.Version, readAt: version}
+}
+
+// addBlobs puts files in their directory's tree. It records no read.
+func (r *Repository) addBlobs(tree gitformat.Tree, blobs []*blob) error {
+	var unknown []*blob
+	for _, b := range blobs {
+		switch cached, found := r.Cache.get(b.cacheKey()); {
+		case b.size > hashedSize:
+			b.id = madeUpID("blob", b.written, b.path)
+		case found:
+			b.id = gitformat.ID(cached)
+		case b.pending:
+			if err := b.hash(nil); err != nil {
+				return err
+			}
+		default:
+			unknown = append(unknown, b)
+		}
+	}
+	for batch := range slices.Chunk(unknown, lookupBatch) {
+		if err := r.hashStored(batch); err != nil {
+			return err
+		}
+	}
+	for _, b := range blobs {
+		_, name := splitPath(b.path)
+		tree[name] = gitformat.Node{Mode: gitformat.ModeOf(b.mode), ID: b.id}
+		if err := r.register(b.id, b, len(b.path)+pathBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *blob) cacheKey() cacheKey { return cacheKey{pb.Space_PATHS, b.path, b.written} }
+
+// hashStored gives ids to files that are read at one version.
+func (r *Repository) hashStored(blobs []*blob) error {
+	paths := make([]string, len(blobs))
+	for i, b := range blobs {
+		paths[i] = b.path
+	}
+	entries, err := r.at(blobs[0].readAt).Lookup(r.ctx, paths, true)
+	if err != nil {
+		return err
+	}
+	var hashes errgroup.Group
+	hashes.SetLimit(parallelLoads)
+	for i, b := range blobs {
+		hashes.Go(func() error {
+			err := b.hash(entries[i])
+			if err == nil {
+				r.Cache.put(b.cacheKey(), slices.Clone(b.id[:]))
+			}
+			return err
+		})
+	}
+	return hashes.Wait()
+}
+
+func (b *blob) hash(stored *pb.Entry) error {
+	content := make([]byte, b.size)
+	_, err := b.read(stored, content, 0)
+	b.id = gitformat.Hash(gitformat.KindBlob, content)
+	return err
+}
+
+// ReadAt reads a part that lies within the file.
+func (b *blob) ReadAt(p []byte, offset int64) (int, error) {
+	if !b.r.Rules().CanRead(b.path) {
+		return 0, fmt.Errorf("%q: %w", b.path, syscall.EACCES)
+	}
+	if b.pending {
+		return b.read(nil, p, offset)
+	}
+	last := b.r.objects.lastFetched.Load()
+	if last == nil || last.blob != b {
+		entries, err := b.r.at(b.readAt).Lookup(b.r.ctx, []string{b.path}, true)
+		if err != nil {
+			return 0, err
+		}
+		last = &fetched{b, entries[0]}
+		b.r.objects.lastFetched.Store(last)
+	}
+	return b.read(last.entry, p, offset)
+}
+
+// fetched is a blob with what the stores say of it.
+type fetched struct {
+	blob  *blob
+	entry *pb.Entry
+}
+
+func (b *blob) read(stored *pb.Entry, p []byte, offset int64) (int, error) {
+	switch {
+	case len(p) == 0:
+		return 0, nil
+	case b.pending:
+		return b.r.Checkout.Peek(b.path, p, offset)
+	case int64(stored.Size) != b.size:
+		return 0, io.ErrUnexpectedEOF
+	case stored.HasContent:
+		return copy(p, stored.Content[offset:]), nil
+	}
+	data, err := b.r.at(b.readAt).ReadRange(b.r.ctx, b.path, stored, offset, len(p))
+	return copy(p, data), err
+}

@@ -1,0 +1,368 @@
+package gitrepo
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
+
+// Call answers one of the calls of package gitcall.
+func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply, error) {
+	r.calling.Lock()
+	defer r.calling.Unlock()
+	if err := errors.Join(r.Supply(branch.GitDir), r.Supply(statePath)); err != nil {
+		return nil, err
+	}
+	if r.current.Load() == nil || !r.has(statePath) {
+		return &gitcall.Reply{}, nil
+	}
+	request.Paths = slices.DeleteFunc(request.Paths, isNoPath)
+	request.Subtrees = slices.DeleteFunc(request.Subtrees, isNoPath)
+	c := &call{Repository: r, Request: request, reply: &gitcall.Reply{Supplied: true, Checking: r.Checkout != nil}}
+	answer := map[string]func() error{
+		gitcall.Open: c.open, gitcall.Prepare: c.prepare, gitcall.Keep: c.keep, gitcall.Monitor: c.monitor,
+	}[name]
+	r.Branch.SyncGitDir()
+	if err := answer(); err != nil {
+		return nil, err
+	}
+	c.reply.Trunk = r.current.Load().trunk.landed().id.String()
+	return c.reply, r.Branch.Invalidate(r.objects.takeOutdated())
+}
+
+// A call is one that is being answered.
+type call struct {
+	*Repository
+	*gitcall.Request
+	reply *gitcall.Reply
+	// written has the files that preparing the repository changes.
+	written files
+}
+
+// changedFiles lists the files that differ from the tip's, without scratch.
+func (r *Repository) changedFiles() ([]string, error) {
+	if r.Checkout != nil {
+		return r.Checkout.ChangedFiles()
+	}
+	return r.Branch.ChangedFiles()
+}
+
+// open records what the command reads by naming it, and moves the repository on if it must.
+func (c *call) open() error {
+	if err := c.takeFullIndex(c.current.Load()); err != nil {
+		return err
+	}
+	var named []string
+	if c.ReadsHistory {
+		named = c.Paths
+	}
+	if c.FollowsFiles {
+		c.ReadHistory()
+	}
+	listsNames, err := c.readNames()
+	if err := errors.Join(err, c.Branch.NoteReads(named)); err != nil {
+		return err
+	}
+	if c.Checkout == nil && !c.Nested {
+		if err := c.catchUp(named, listsNames); err != nil {
+			return err
+		}
+	}
+	for _, path := range named {
+		if err := c.Branch.DependOnPast(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readNames records the names under the subtrees as a search does, and reports whether any is a directory.
+func (c *call) readNames() (found bool, err error) {
+	if !c.ListsNames {
+		return false, nil
+	}
+	for _, dir := range c.Subtrees {
+		_, err := c.Branch.Search(agent.Query{Path: dir, Hidden: true, NoIgnore: true, Links: true})
+		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EACCES) {
+			continue
+		}
+		if err != nil {
+			return false, err
+		}
+		found = true
+	}
+	return found, nil
+}
+
+func (c *call) prepare() error {
+	current := c.current.Load()
+	named, err := c.namedObjects(current)
+	if err != nil {
+		return err
+	}
+	c.written = files{}
+	for _, id := range named {
+		if err := c.replaceTreeOf(id, c.Parents); err != nil {
+			return err
+		}
+	}
+	if c.FollowsFiles {
+		if err := c.graftOlder(current.trunk); err != nil {
+			return err
+		}
+	}
+	if c.Shape != gitcall.NoIndex {
+		if current, err = c.prepareIndex(current, named); err != nil {
+			return err
+		}
+	}
+	if err := c.write(c.written); err != nil {
+		return err
+	}
+	c.current.Store(current)
+	return nil
+}
+
+// replaceTreeOf lets git start from a tree, or from that of a commit and if asked those of its parents.
+func (c *call) replaceTreeOf(id gitformat.ID, parents bool) error {
+	object, err := c.readCommit(id)
+	if err != nil {
+		return c.replaceTree(id, c.written)
+	}
+	err = c.replaceTree(object.Tree, c.written)
+	for i := 0; parents && err == nil && i < len(object.Parents); i++ {
+		err = c.replaceTreeOf(object.Parents[i], false)
+	}
+	return err
+}
+
+// namedObjects returns the commits and trees that the command may start from.
+func (c *call) namedObjects(current *state) (named []gitformat.ID, err error) {
+	for _, text := range c.Literal {
+		if id, _ := gitformat.ParseID(text); current.superseded[id] {
+			const why = "the branch has moved on from %.7s to take in other runs' commits, which going back would undo"
+			return nil, fmt.Errorf(why+". Name a commit by HEAD or origin/main: %w", text, syscall.EINVAL)
+		}
+	}
+	for _, text := range append(c.Objects, c.head().String()) {
+		if id, _ := gitformat.ParseID(text); id != (gitformat.ID{}) {
+			named = append(named, id)
+		}
+	}
+	return named, nil
+}
+
+func (c *call) startingIndex(t *trunk) (staged, error) {
+	if len(c.Index) > 0 {
+		return t.compare(c.Index, c.Omitted)
+	}
+	return c.readStaged(t, gitcall.Index)
+}
+
+// prepareIndex widens the cone, and replies with the index. It returns the new state.
+func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error) {
+	t := current.trunk
+	changed, err := c.changedFiles()
+	if err != nil {
+		return nil, err
+	}
+	changes, err := c.startingIndex(t)
+	if err != nil {
+		return nil, err
+	}
+	widened := &state{t, maps.Clone(current.cone), current.superseded}
+	changes.cover(widened.cone)
+	if c.reply.Ignored, err = c.Branch.IgnoredNames(); err != nil {
+		return nil, err
+	}
+	c.reply.Dirs = c.Branch.DirsWithoutOwnFiles(c.reply.Ignored)
+	for _, path := range slices.Concat(changed, c.reply.Ignored) {
+		widened.cone.add(keys.Parent(strings.TrimSuffix(path, "/")))
+	}
+	for _, dir := range c.reply.Dirs {
+		widened.cone.add(dir)
+	}
+	if err := t.loadAll(widened.cone); err != nil {
+		return nil, err
+	}
+	if c.reply.Untracked, err = c.untracked(t, changes, changed); err != nil {
+		return nil, err
+	}
+	if err := c.widen(widened, named); err != nil {
+		return nil, err
+	}
+	if len(widened.cone) > len(current.cone) {
+		c.written[statePath], c.written[patternsPath] = widened.encode(), widened.cone.patterns()
+	}
+	for dir := range widened.cone {
+		if !current.cone[dir] {
+			err = errors.Join(err, t.replaceImported(dir, c.written))
+		}
+	}
+	return widened, errors.Join(err, c.describeIndex(widened, changes, changed))
+}
+
+// untracked returns the files that may land, and that the index lacks.
+func (r *Repository) untracked(t *trunk, changes staged, changed []string) (paths []string, err error) {
+	for path, entries := range changes {
+		_, isChanged := slices.BinarySearch(changed, path)
+		if len(entries) == 0 && (!isChanged || r.hasFile(path)) {
+			paths = append(paths, path)
+		}
+	}
+	for _, path := range changed {
+		node, err := t.node(path)
+		if err != nil {
+			return nil, err
+		}
+		if _, isStaged := changes[path]; !isStaged && (node.Mode == 0 || node.IsTree()) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil
+}
+
+// replaceImported has git see a directory as the index has it, where its imported tree has more, such as a submodule.
+func (t *trunk) replaceImported(dir string, written files) error {
+	node, err := t.node(dir)
+	if !node.IsTree() || t.commits[t.lastChange(dir, len(t.commits)-1)].importedTree == (gitformat.ID{}) {
+		return err
+	}
+	return t.r.replaceTree(node.ID, written)
+}
+
+func (c *call) widen(s *state, named []gitformat.ID) error {
+	for _, path := range c.Paths {
+		if err := s.trunk.addNamed(s.cone, path); err != nil {
+			return err
+		}
+	}
+	w := widening{walk{Repository: c.Repository}, s.trunk, s.cone, map[gitformat.ID]bool{}, map[string]bool{}}
+	if c.Parents { // only a commit's own change is taken, and not the way to where it was made
+		maps.Copy(w.seen, s.superseded)
+		maps.DeleteFunc(w.seen, func(id gitformat.ID, _ bool) bool {
+			return c.isLocal(id) || slices.Contains(named, id)
+		})
+	}
+	for i := 0; c.ChecksOut && i < len(named); i++ {
+		if err := w.addCheckout(named[i], c.Parents && i < len(c.Objects)); err != nil {
+			return err
+		}
+	}
+	for i := 0; !c.ChecksOut && c.Shape == gitcall.Sparse && i < len(c.Objects) && i < len(named); i++ {
+		if err := w.addComparison(named[i]); err != nil {
+			return err
+		}
+	}
+	if c.ChecksOut && w.endangers(c.reply.Untracked) { // in a sparse checkout, git would overwrite them with only a warning
+		c.Shape, c.Subtrees = gitcall.Partial, []string{""}
+	}
+	for _, dir := range s.cone.wholeDirs() {
+		if err := s.trunk.addSubtree(s.cone, dir); err != nil {
+			return err
+		}
+	}
+	return s.trunk.loadAll(s.cone)
+}
+
+// describeIndex fills in the reply. Changed are the files of the working tree that differ from the tip's, in order.
+func (c *call) describeIndex(s *state, changes staged, changed []string) error {
+	shown := maps.Clone(s.cone)
+	for _, dir := range c.Subtrees {
+		if err := s.trunk.addSubtree(shown, dir); err != nil {
+			return err
+		}
+	}
+	entries, err := s.trunk.entries(changes, shown)
+	if err != nil {
+		return err
+	}
+	var kept []gitformat.Entry
+	for _, entry := range entries {
+		if entry.IsTree() && c.Shape == gitcall.Partial {
+			c.reply.Omitted = append(c.reply.Omitted, strings.TrimSuffix(entry.Path, "/"))
+			continue
+		}
+		_, isChanged := slices.BinarySearch(changed, entry.Path)
+		if isChanged {
+			entry.Clean = !entry.Clean && c.matchesFile(entry)
+		}
+		switch {
+		case !entry.Clean:
+			c.reply.Dirty = append(c.reply.Dirty, entry.Path)
+		case isChanged:
+			c.reply.Staged = append(c.reply.Staged, entry.Path)
+		default:
+			c.reply.Clean = append(c.reply.Clean, entry.Path)
+		}
+		kept = append(kept, entry)
+	}
+	c.reply.Index = c.encodeIndex(kept, changed)
+	c.reply.Dirty = slices.Compact(c.reply.Dirty)
+	c.reply.Shape = c.Shape
+	return nil
+}
+
+func (c *call) encodeIndex(entries []gitformat.Entry, changed []string) []byte {
+	index := gitformat.Index{Entries: entries, Token: c.monitorToken(changed), AssumeUnchanged: c.AssumeUnchanged}
+	index.Sparse = c.Shape == gitcall.Sparse
+	if len(c.reply.Omitted) == 0 {
+		var made files
+		if c.WritesTree {
+			made = c.written
+		}
+		head, _ := c.readCommit(c.head()) // there may be none
+		index.Tree = new(c.cachedTree("", entries, head.Tree, made))
+		if id := index.Tree.ID; c.WritesTree && id != (gitformat.ID{}) {
+			c.reply.Tree = id.String()
+		}
+	}
+	return index.Encode()
+}
+
+// matchesFile reports whether a file that the run has changed is surely as an entry says.
+func (r *Repository) matchesFile(entry gitformat.Entry) bool {
+	info, err := r.fs.Restat(entry.Path)
+	if err != nil || entry.Stage > 0 || entry.IntentToAdd || info.Size > hashedSize {
+		return false
+	}
+	content, err := r.read(entry.Path)
+	file := gitformat.Node{Mode: gitformat.ModeOf(info.Mode), ID: gitformat.Hash(gitformat.KindBlob, content)}
+	return err == nil && file == entry.Node
+}
+
+// keep replies with the sparse form of an index. It refuses one that has scratch, which an agent would expect to land.
+func (c *call) keep() error {
+	current := c.current.Load()
+	if c.Trunk != current.trunk.landed().id.String() {
+		return fmt.Errorf("the branch moved while the command ran, so run it again: %w", syscall.EAGAIN)
+	}
+	changes, err := c.startingIndex(current.trunk)
+	if err != nil {
+		return err
+	}
+	var added []string
+	for path, entries := range changes {
+		if len(entries) > 0 {
+			added = append(added, path)
+		}
+	}
+	scratch, err := c.Branch.ScratchAmong(added)
+	if err != nil {
+		return err
+	}
+	if len(scratch) > 0 {
+		return fmt.Errorf("%q is ignored, and so never lands. Change .gitignore first: %w", scratch[0], syscall.EINVAL)
+	}
+	c.reply.Index, err = current.trunk.sparseIndex(changes, current.cone)
+	return err
+}

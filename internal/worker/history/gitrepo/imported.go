@@ -1,0 +1,171 @@
+package gitrepo
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/githistory"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// imported is the history that came with imports. Its commits have every path, so it is empty for a tenant that may
+// not read them all.
+type imported struct {
+	githistory.Manifest
+	revisions []gitformat.ID
+	packs     []gitformat.Pack
+	files     map[string]importedFile
+}
+
+func (r *Repository) openImported(version uint64) (*imported, error) {
+	history := &imported{files: map[string]importedFile{}}
+	if r.Rules().CanRead("") {
+		value, _, err := r.at(version).ContextGet(r.ctx, githistory.ManifestKey)
+		if err != nil {
+			return nil, err
+		}
+		if history.Manifest, err = githistory.Parse(value); err != nil {
+			return nil, err
+		}
+	}
+	for _, pack := range history.Packs {
+		revision, valid := gitformat.ParseID(pack.Revision)
+		if !valid || !isPackName(pack.Data.Name) || !isPackName(pack.Index.Name) {
+			return nil, fmt.Errorf("the manifest of the imported history: %w", gitformat.ErrMalformed)
+		}
+		data, index := importedFile{r, pack.Data, version}, importedFile{r, pack.Index, version}
+		history.files[pack.Data.Name], history.files[pack.Index.Name] = data, index
+		history.packs = append(history.packs, gitformat.Pack{Data: data, Index: index})
+		history.revisions = append(history.revisions, revision)
+	}
+	r.objects.mu.Lock()
+	defer r.objects.mu.Unlock()
+	r.objects.imported = history
+	return history, nil
+}
+
+// revisionIn returns the revision that a commit's message says it imported, if its history is here.
+func (i *imported) revisionIn(message string) (gitformat.ID, bool) {
+	lastLine := message[strings.LastIndexByte(message, '\n')+1:]
+	text, isImport := strings.CutPrefix(lastLine, access.GitTrailer)
+	if !isImport {
+		return gitformat.ID{}, false
+	}
+	revision, _ := gitformat.ParseID(text)
+	return revision, slices.Contains(i.revisions, revision)
+}
+
+func (i *imported) fastForwards(from, to gitformat.ID) bool {
+	return i.Packs[slices.Index(i.revisions, to)].Follows == from.String()
+}
+
+// revisionsBefore returns the revisions that none of some commits imported.
+func (i *imported) revisionsBefore(ends []*pb.End) []gitformat.ID {
+	revisions := slices.Clone(i.revisions)
+	for _, end := range ends {
+		if later, isImport := i.revisionIn(end.Receipt.Message); isImport {
+			revisions = slices.DeleteFunc(revisions, func(id gitformat.ID) bool { return id == later })
+		}
+	}
+	slices.Reverse(revisions)
+	return revisions
+}
+
+// tags returns the file packed-refs.
+func (i *imported) tags() (refs []byte) {
+	for _, name := range slices.Sorted(maps.Keys(i.Tags)) {
+		refs = fmt.Appendf(refs, "%s refs/tags/%s\n", i.Tags[name], name)
+	}
+	return refs
+}
+
+func (i *imported) read(id gitformat.ID) (kind string, content []byte, err error) {
+	for _, pack := range i.packs {
+		offset, err := pack.Find(id)
+		if err != nil {
+			return "", nil, err
+		}
+		if offset > 0 {
+			return pack.Read(offset, maxObjectSize)
+		}
+	}
+	return "", nil, fmt.Errorf("%s: %w", id, errNoObject)
+}
+
+// tree returns nothing for the zero id.
+func (i *imported) tree(id gitformat.ID) (gitformat.Tree, error) {
+	if id == (gitformat.ID{}) {
+		return nil, nil
+	}
+	_, content, err := i.read(id)
+	if err != nil {
+		return nil, err
+	}
+	return gitformat.ParseTree(content)
+}
+
+func (i *imported) ids(first byte) (all []gitformat.ID, err error) {
+	for _, pack := range i.packs {
+		ids, err := pack.IDs(first)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, ids...)
+	}
+	return all, nil
+}
+
+// An importedFile reads a pack or its index from the context at one version.
+type importedFile struct {
+	r       *Repository
+	file    githistory.File
+	version uint64
+}
+
+func (f importedFile) Size() int64 { return f.file.Size }
+
+func (f importedFile) Fill(p []byte, offset int64) (int, error) {
+	if !f.r.Rules().CanRead("") {
+		return 0, syscall.EACCES
+	}
+	p = p[:max(0, min(int64(len(p)), f.file.Size-offset))]
+	for done := 0; done < len(p); {
+		at := offset + int64(done)
+		part, err := f.part(f.file.Key(at))
+		if err != nil {
+			return 0, err
+		}
+		if at %= githistory.PartSize; at >= int64(len(part)) {
+			return 0, fmt.Errorf("the imported %s: %w", f.file.Name, io.ErrUnexpectedEOF)
+		}
+		done += copy(p[done:], part[at:])
+	}
+	return len(p), nil
+}
+
+func (f importedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.Fill(p, offset)
+	if n < len(p) && err == nil {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (f importedFile) part(key string) ([]byte, error) {
+	cached := cacheKey{space: pb.Space_CONTEXT, name: key}
+	part, found := f.r.Cache.get(cached)
+	if found {
+		return part, nil
+	}
+	part, found, err := f.r.at(f.version).ContextGet(f.r.ctx, key)
+	if found {
+		f.r.Cache.put(cached, part)
+	}
+	return part, err
+}

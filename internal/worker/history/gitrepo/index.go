@@ -1,0 +1,142 @@
+package gitrepo
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// staged is how an index differs from the tip: the entries at each such path, or none where it lacks the file.
+// Every shape of index is made from it.
+type staged map[string][]gitformat.Entry
+
+// compare returns how an index differs from the tip, apart from some directories that it leaves out.
+func (t *trunk) compare(index []byte, omitted []string) (staged, error) {
+	entries, err := gitformat.ParseIndex(index)
+	if err != nil {
+		return nil, fmt.Errorf("git's index must be in one file, of version 2 or 3: %w", err)
+	}
+	changes, skipped := staged{}, map[string]bool{}
+	for _, dir := range omitted {
+		skipped[dir] = true
+	}
+	for _, entry := range entries {
+		path := strings.TrimSuffix(entry.Path, "/")
+		if err := limits.CheckPath(path); err != nil {
+			return nil, fmt.Errorf("git's index: %w", err)
+		}
+		if entry.IsTree() {
+			skipped[path] = true
+		} else {
+			changes[path] = append(changes[path], entry)
+		}
+	}
+	descends := func(dir string) bool { return !skipped[dir] }
+	return changes, t.each("", descends, func(landed gitformat.Entry) {
+		switch has := changes[landed.Path]; {
+		case landed.IsTree():
+		case len(has) == 1 && has[0] == landed:
+			delete(changes, landed.Path)
+		default:
+			changes[landed.Path] = has
+		}
+	})
+}
+
+// each visits the tip's files under a directory, and the directories into which it does not descend.
+func (t *trunk) each(dir string, descends func(dir string) bool, visit func(gitformat.Entry)) error {
+	tree, err := t.tree(dir)
+	if err != nil {
+		return err
+	}
+	for name, node := range tree {
+		switch path := keys.Child(dir, name); {
+		case !node.IsTree():
+			visit(gitformat.Entry{Path: path, Node: node})
+		case !descends(path):
+			visit(gitformat.Entry{Path: path + "/", Node: node})
+		default:
+			if err := t.each(path, descends, visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// cover adds to a cone the directories of the changes.
+func (s staged) cover(c cone) {
+	for path := range s {
+		c.add(keys.Parent(path))
+	}
+}
+
+// entries returns those of a sparse index, whose cone must cover the changes. The unchanged ones are marked clean.
+func (t *trunk) entries(changes staged, c cone) (entries []gitformat.Entry, err error) {
+	for _, changed := range changes {
+		entries = append(entries, changed...)
+	}
+	err = t.each("", func(dir string) bool { return c[dir] }, func(landed gitformat.Entry) {
+		if _, changed := changes[landed.Path]; !changed {
+			landed.Clean = true
+			entries = append(entries, landed)
+		}
+	})
+	gitformat.SortEntries(entries)
+	return entries, err
+}
+
+// sparseIndex returns an index for keeping, in which nothing is known to be clean.
+func (t *trunk) sparseIndex(changes staged, c cone) ([]byte, error) {
+	c = maps.Clone(c)
+	changes.cover(c)
+	entries, err := t.entries(changes, c)
+	return gitformat.Index{Entries: entries, Sparse: slices.ContainsFunc(entries, gitformat.Entry.IsTree)}.Encode(), err
+}
+
+// readStaged returns the changes in an index of the repository's. There are none until it is written.
+func (r *Repository) readStaged(t *trunk, path string) (staged, error) {
+	index, err := r.read(path)
+	if index == nil {
+		return staged{}, err
+	}
+	return t.compare(index, nil)
+}
+
+// fullIndex returns the index for a program that opens the repository by itself. It takes time by the workspace's size.
+func (r *Repository) fullIndex(current *state) ([]byte, error) {
+	changes, err := r.readStaged(current.trunk, gitcall.Index)
+	if err != nil {
+		return nil, err
+	}
+	everything := cone{}
+	if err := current.trunk.addSubtree(everything, ""); err != nil {
+		return nil, err
+	}
+	return current.trunk.sparseIndex(changes, everything)
+}
+
+// takeFullIndex moves what such a program has staged to the sparse index. The next one gets a new full index.
+func (r *Repository) takeFullIndex(current *state) error {
+	if !r.has(fullIndexPath) {
+		return nil
+	}
+	changes, err := r.readStaged(current.trunk, fullIndexPath)
+	if err != nil {
+		return err
+	}
+	index, err := current.trunk.sparseIndex(changes, current.cone)
+	if err != nil {
+		return err
+	}
+	if err := r.write(files{gitcall.Index: index}); err != nil {
+		return err
+	}
+	return r.Branch.Remove(fullIndexPath)
+}

@@ -1,0 +1,93 @@
+package gitrepo
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+)
+
+// checkBranch is the one that a check is on. On main, `git diff main...HEAD` would be empty.
+const checkBranch = "branchyard/run"
+
+const config = `[core]
+	repositoryformatversion = 0
+	filemode = true
+	bare = false
+	logallrefupdates = true
+	fsync = none
+	createObject = rename
+	commitGraph = false
+	splitIndex = false
+	untrackedCache = false
+[index]
+	version = 3
+[gc]
+	auto = 0
+[maintenance]
+	auto = false
+[remote "origin"]
+	url = branchyard::trunk
+	fetch = +refs/heads/*:refs/remotes/origin/*
+`
+
+const trackingConfig = "[branch %q]\n\tremote = origin\n\tmerge = refs/heads/main\n"
+
+const defaults = `[user]
+	name = agent
+	email = agent@branchyard.invalid
+[include]
+	path = /etc/gitconfig
+`
+
+// initialize writes the files of a fresh clone.
+func (r *Repository) initialize() (*state, error) {
+	head := r.Pending.Version - 1
+	if r.Checkout == nil {
+		head = r.Branch.Version()
+		r.Branch.MoveOrigin(head)
+	}
+	trunk, err := r.newTrunk(windowBase(head), head)
+	if err != nil {
+		return nil, err
+	}
+	fresh := &state{trunk: trunk, cone: cone{"": true}}
+	all, err := r.describe(fresh)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(all, files{
+		".git/HEAD":                     []byte("ref: refs/heads/main\n"),
+		".git/config":                   fmt.Appendf([]byte(config), trackingConfig, "main"),
+		".git/objects/info/alternates":  []byte("../../" + gitcall.Files + "\n"),
+		".git/packed-refs":              trunk.imported.tags(),
+		".git/refs/heads/main":          line(trunk.landed().id),
+		".git/refs/remotes/origin/HEAD": []byte("ref: refs/remotes/origin/main\n"),
+		gitcall.Defaults:                []byte(defaults),
+		patternsPath:                    fresh.cone.patterns(),
+	})
+	if r.Checkout != nil {
+		all[".git/HEAD"] = []byte("ref: refs/heads/" + checkBranch + "\n")
+		all[".git/refs/heads/"+checkBranch] = line(trunk.tip().id)
+		all[".git/config"] = fmt.Appendf(all[".git/config"], trackingConfig, checkBranch)
+	}
+	return fresh, errors.Join(
+		r.create(all), r.makeDirs(".git/hooks"), r.makeDirs(".git/objects/pack"), r.makeDirs(".git/refs/tags"))
+}
+
+// describe returns the files that change with the trunk.
+func (r *Repository) describe(s *state) (files, error) {
+	all := files{statePath: s.encode(), trunkRef: line(s.trunk.landed().id)}
+	if shallow := s.trunk.imported.Shallow; len(shallow) > 0 {
+		all[".git/shallow"] = []byte(strings.Join(shallow, "\n") + "\n")
+	}
+	for _, commit := range slices.Compact([]*commit{s.trunk.landed(), s.trunk.tip()}) {
+		if err := r.replaceTree(commit.root.id, all); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,135 @@
+package gitshim
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+const (
+	// ownDir is in the sandbox's memory.
+	ownDir = "/dev/shm/.branchyard-git"
+	// execPath is git's own folder of programs, with this one as git. Git puts it first on the PATH of its hooks,
+	// aliases and children, which must not reach the real git either.
+	execPath = ownDir + "/exec"
+	noIndex  = ownDir + "/no-index"
+
+	indexVariable      = "GIT_INDEX_FILE"
+	alternatesVariable = "GIT_ALTERNATE_OBJECT_DIRECTORIES"
+	settingsVariable   = "GIT_CONFIG_PARAMETERS"
+	// ownIndexVariable tells the index that this program gave git from one that git or a user chose.
+	ownIndexVariable = "BRANCHYARD_GIT_INDEX"
+)
+
+// These settings go with the worker's indexes, and outrank all others.
+var (
+	indexSettings = []string{
+		"core.fsmonitor=" + execPath + "/" + monitorProgram, "core.fsmonitorHookVersion=2", "core.preloadIndex=false",
+	}
+	sparseSettings = []string{
+		"core.sparseCheckout=true", "core.sparseCheckoutCone=true", "index.sparse=true",
+		"sparse.expectFilesOutsideOfPatterns=true",
+	}
+	// Commit, for one, would look for untracked files to write a comment.
+	noScanSetting    = "status.showUntrackedFiles=no"
+	noMonitorSetting = "core.fsmonitor=false"
+)
+
+func (c *command) settings() (options []string) {
+	var settings []string
+	if c.shape != gitcall.NoIndex {
+		settings = slices.Clone(indexSettings)
+		if !c.scans {
+			settings = append(settings, noScanSetting)
+		}
+		if !c.needsMonitor() {
+			settings = append(settings, noMonitorSetting)
+		}
+	}
+	if c.shape == gitcall.Sparse {
+		settings = append(settings, sparseSettings...)
+	}
+	for _, setting := range settings {
+		options = append(options, "-c", setting)
+	}
+	return options
+}
+
+// forgetCaller takes from the environment what this program set for a git that is now calling it, and reports whether
+// there is one.
+func forgetCaller() (nested bool) {
+	if os.Getenv("GIT_EXEC_PATH") != execPath {
+		return false
+	}
+	if os.Getenv(indexVariable) == os.Getenv(ownIndexVariable) {
+		os.Unsetenv(indexVariable)
+	}
+	if os.Getenv(alternatesVariable) == absolute(gitcall.History) {
+		os.Unsetenv(alternatesVariable)
+	}
+	inherited := os.Getenv(settingsVariable)
+	for _, setting := range slices.Concat(indexSettings, sparseSettings, []string{noScanSetting, noMonitorSetting}) {
+		inherited = strings.ReplaceAll(inherited, "'"+strings.Replace(setting, "=", "'='", 1)+"'", "")
+	}
+	os.Setenv(settingsVariable, strings.TrimSpace(inherited))
+	return true
+}
+
+func (c *command) setEnvironment() error {
+	os.Unsetenv("GIT_DIR") // these two come back as options
+	os.Unsetenv("GIT_WORK_TREE")
+	if os.Getenv("GIT_CONFIG_SYSTEM") == "" {
+		os.Setenv("GIT_CONFIG_SYSTEM", absolute(gitcall.Defaults))
+	}
+	if c.history && os.Getenv(alternatesVariable) == "" {
+		os.Setenv(alternatesVariable, absolute(gitcall.History))
+	}
+	if _, err := os.Lstat(execPath); err != nil {
+		if err := c.makeExecPath(); err != nil {
+			return fmt.Errorf("making %s: %w", execPath, err)
+		}
+	}
+	return os.Setenv("GIT_EXEC_PATH", execPath)
+}
+
+func (c *command) makeExecPath() error {
+	os.Unsetenv("GIT_EXEC_PATH")
+	output, err := exec.Command(c.git, "--exec-path").Output()
+	if err != nil {
+		return err
+	}
+	original := strings.TrimSpace(string(output))
+	entries, err := os.ReadDir(original)
+	if err := errors.Join(err, os.MkdirAll(ownDir, 0o700)); err != nil {
+		return err
+	}
+	targets := map[string]string{}
+	for _, entry := range entries {
+		targets[entry.Name()] = filepath.Join(original, entry.Name())
+	}
+	for _, name := range []string{"git", monitorProgram, remoteProgram} {
+		targets[name] = confine.BinaryDir + "/branchyard"
+	}
+	dir, err := os.MkdirTemp(ownDir, "exec-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	for name, target := range targets {
+		if err := os.Symlink(target, filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	if err := os.Rename(dir, execPath); !errors.Is(err, fs.ErrExist) { // another git may have come first
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package gitshim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+)
+
+// traits are what a command needs.
+type traits struct {
+	// shape is that of its index. With none, it gets an empty one, or if ownIndex is set, whichever it finds.
+	shape    string
+	ownIndex bool
+	// stages says that it may change the index.
+	stages bool
+	// scans says that it looks for untracked files, and so runs in a shadow of the working tree.
+	scans bool
+	// revisions says that it may start from the tree of one. With checksOut, it may put that in the index.
+	// With parents, the same goes for their parents, and for those of HEAD.
+	revisions, checksOut, parents bool
+	// history says that it only shows commits, and of the files that it shows, reads those that it names.
+	history bool
+	// reach says of which directories it needs every file.
+	reach reach
+	// asks says that a script may take no output from it for an answer.
+	asks bool
+	// refusal says why it cannot work.
+	refusal string
+}
+
+type reach int
+
+const (
+	noDirectories reach = iota
+	namedDirectories
+	// pathspecs is the named directories, or with none, the current one.
+	pathspecs
+	// everything is for a command that takes paths from its input. It shows no names.
+	everything
+)
+
+const (
+	lacksHashes = "the ids of its trees are not their hashes"
+	keptLoose   = "the worker looks after its objects, references and sparse checkout"
+)
+
+// commands has those that differ from the rest, such as checkout, merge and rebase.
+var commands = map[string]traits{
+	"status":                       {shape: gitcall.Sparse, scans: true, asks: true},
+	"add stage":                    {shape: gitcall.Sparse, scans: true, stages: true},
+	"clean":                        {shape: gitcall.Sparse, scans: true},
+	"ls-files grep":                {shape: gitcall.Partial, reach: pathspecs, revisions: true, asks: true},
+	"diff diff-index":              {shape: gitcall.Sparse, history: true, revisions: true, asks: true},
+	"blame annotate":               {shape: gitcall.Sparse, history: true, asks: true},
+	"diff-files check-attr":        {shape: gitcall.Partial, asks: true},
+	"check-ignore":                 {shape: gitcall.Partial},
+	"submodule submodule--helper":  {shape: gitcall.Partial},
+	"describe":                     {shape: gitcall.Sparse},
+	"write-tree":                   {shape: gitcall.Sparse},
+	"commit update-index":          {shape: gitcall.Sparse, stages: true},
+	"rm mv":                        {shape: gitcall.Partial, stages: true, reach: namedDirectories},
+	"am apply checkout-index":      {shape: gitcall.Partial, stages: true, reach: everything},
+	"log rev-list shortlog cherry": {history: true, asks: true},
+	"whatchanged format-patch":     {history: true, asks: true},
+	"show diff-tree range-diff":    {history: true, revisions: true, asks: true},
+	"ls-tree cat-file archive":     {revisions: true, asks: true},
+	"commit-tree merge-tree":       {revisions: true},
+	"rev-parse worktree":           {revisions: true, ownIndex: true},
+
+	"branch tag merge-base name-rev show-branch for-each-ref show-ref symbolic-ref update-ref reflog notes": {},
+	"config var remote fetch push ls-remote hash-object mktree stripspace interpret-trailers":               {},
+
+	"fsck bundle": {refusal: lacksHashes},
+	"gc repack prune pack-refs commit-graph sparse-checkout": {refusal: keptLoose},
+}
+
+func traitsOf(name string, args []string) traits {
+	t := traits{shape: gitcall.Sparse, stages: true, revisions: true, checksOut: true}
+	for names, listed := range commands {
+		if slices.Contains(strings.Fields(names), name) {
+			t = listed
+		}
+	}
+	switch name {
+	case "revert", "cherry-pick", "commit":
+		t.parents = true
+	case "stash":
+		t.scans = hasOption(args, "-u", "-a", "--include-untracked", "--all") && args[0] != "show"
+		t.parents = true
+	case "apply":
+		if !hasOption(args, "-3", "-N", "--3way", "--index", "--cached", "--intent-to-add") {
+			t = traits{}
+		}
+	case "ls-files":
+		t.scans = hasOption(args, "-o", "-m", "-d", "-k", "--others", "--modified", "--deleted", "--killed")
+		if hasOption(args, "-u", "--unmerged") || t.scans && !hasOption(args, "-c", "-s", "--cached", "--stage") {
+			t.shape, t.reach = gitcall.Sparse, noDirectories
+		}
+	case "show", "cat-file", "rev-parse":
+		if slices.ContainsFunc(args, func(word string) bool { return strings.HasPrefix(word, ":") }) {
+			t.shape = gitcall.Partial
+		}
+		// That a commit has no such file is an answer.
+		t.asks = t.asks && !slices.ContainsFunc(operands(args), func(word string) bool { return strings.Contains(word, ":") })
+	}
+	return t
+}
+
+// assumesUnchanged reports whether the command's index has that flag on its clean entries. Without it, git 2.39 takes
+// some that fsmonitor vouches for to be deleted. But grep would then read blobs, ls-files would show the flag, and
+// rebase would miss what the commands that it runs have changed.
+func (c *command) assumesUnchanged() bool {
+	return !slices.Contains([]string{"grep", "ls-files", "rebase"}, c.name)
+}
+
+// needsMonitor reports whether that flag is not enough. Git does not trust it before it overwrites a file.
+func (c *command) needsMonitor() bool {
+	return !c.assumesUnchanged() || c.stages && !slices.Contains([]string{"add", "stage", "commit"}, c.name)
+}

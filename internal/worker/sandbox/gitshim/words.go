@@ -1,0 +1,219 @@
+package gitshim
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// Only git decides what a command's words mean. This file guesses generously which may be paths or revisions, so that
+// the worker can make those ready. A word that is taken for one wrongly costs time, or a read.
+
+// beforeDashes splits a command's words at "--".
+func beforeDashes(args []string) (before, after []string) {
+	if i := slices.Index(args, "--"); i >= 0 {
+		return args[:i], args[i+1:]
+	}
+	return args, nil
+}
+
+// hasOption reports whether any of some options is given. Git takes short ones together, and the start of a long one.
+func hasOption(args []string, options ...string) bool {
+	words, _ := beforeDashes(args)
+	for _, word := range words {
+		word, _, _ = strings.Cut(word, "=")
+		matches := func(option string) bool {
+			if strings.HasPrefix(word, "--") {
+				return strings.HasPrefix(option, word)
+			}
+			return strings.HasPrefix(word, "-") && len(option) == 2 && strings.Contains(word, option[1:])
+		}
+		if slices.ContainsFunc(options, matches) {
+			return true
+		}
+	}
+	return false
+}
+
+func isOption(word string) bool { return strings.HasPrefix(word, "-") }
+
+// operands returns the words that are not options. Some may be their values.
+func operands(args []string) []string {
+	before, after := beforeDashes(args)
+	return append(slices.DeleteFunc(slices.Clone(before), isOption), after...)
+}
+
+// request describes the command to the worker, apart from its revisions.
+func (c *command) request() *gitcall.Request {
+	request := &gitcall.Request{
+		ReadsHistory: c.history, ChecksOut: c.checksOut, Parents: c.parents, ListsNames: c.reach != everything,
+		FollowsFiles: c.history && !c.revisions,
+		Shape:        c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
+	}
+	for _, word := range operands(c.args) {
+		request.Paths = append(request.Paths, c.pathsOf(word)...)
+	}
+	if c.scans { // the shadow has this directory
+		request.Paths = append(request.Paths, c.pathsOf(".")...)
+	}
+	for _, word := range c.reachedWords() {
+		if path, within := c.pathspec(word); within {
+			request.Subtrees = append(request.Subtrees, path)
+		}
+	}
+	return request
+}
+
+// reachedWords returns pathspecs that cover the directories of which the command needs every file.
+func (c *command) reachedWords() []string {
+	words := operands(c.args)
+	_, surely := beforeDashes(c.args)
+	switch {
+	case c.reach == noDirectories:
+		return nil
+	case c.reach == everything || hasOption(c.args, "--pathspec-from-file"):
+		return []string{":/"}
+	case c.name == "mv" && len(words) > 0:
+		return words[:len(words)-1]
+	case c.name == "rm":
+		return words
+	case c.name == "ls-files" &&
+		!hasOption(c.args, "-x", "-X", "--exclude-from", "--exclude-per-directory", "--with-tree", "--format"):
+		surely = words
+	}
+	if len(surely) == 0 {
+		return append(words, ".")
+	}
+	return words
+}
+
+// pathspec returns the path under which all that a pathspec matches lies, and whether that is in the workspace.
+func (c *command) pathspec(word string) (path string, within bool) {
+	dir := c.dir
+	if rest, fromTop := strings.CutPrefix(word, ":/"); fromTop && !strings.ContainsAny(rest, "!^") {
+		dir, word = confine.Workspace, rest
+	} else if rest, literal := strings.CutPrefix(word, ":(literal)"); literal {
+		word = rest
+	} else if strings.HasPrefix(word, ":") || slices.Contains(c.options, "--icase-pathspecs") {
+		return "", true
+	}
+	if wild := strings.IndexAny(word, `*?[\`); wild >= 0 {
+		word = word[:strings.LastIndexByte(word[:wild], '/')+1]
+	}
+	return relative(resolve(dir, word))
+}
+
+// pathsOf returns the paths that a word may name: as it is, as a pathspec, and as REVISION:PATH.
+func (c *command) pathsOf(word string) (paths []string) {
+	add := func(path string, within bool) {
+		if within && !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	add(relative(resolve(c.dir, word)))
+	add(c.pathspec(word))
+	if _, path, isMagic := strings.Cut(word, ")"); isMagic && strings.HasPrefix(word, ":(") {
+		word = ":" + path
+	}
+	for range 2 { // the second is for :STAGE:PATH
+		if _, word, _ = strings.Cut(word, ":"); word != "" {
+			add(relative(resolve(confine.Workspace, word)))
+			add(relative(resolve(c.dir, word)))
+		}
+	}
+	return paths
+}
+
+// revisionsIn returns the names of single objects that a word may have in it, those of commits first.
+func revisionsIn(word string) (names []string) {
+	if isOption(word) {
+		value, attached := strings.CutPrefix(word, "-s") // as restore takes it
+		if _, word, _ = strings.Cut(word, "="); attached {
+			word = value
+		}
+	}
+	if word == "" || strings.Contains(word, "\n") || strings.HasPrefix(word, ":") && !strings.HasPrefix(word, ":/") {
+		return nil
+	}
+	commit, _, hasPath := strings.Cut(word, ":")
+	for name := range strings.SplitSeq(strings.ReplaceAll(commit, "...", ".."), "..") {
+		for _, suffix := range []string{"^{tree}", "^!", "^@", "^-"} {
+			name, _, _ = strings.Cut(name, suffix)
+		}
+		if name = strings.TrimPrefix(name, "^"); name != "" {
+			names = append(names, name)
+		}
+	}
+	if hasPath {
+		names = append(names, word)
+	}
+	return names
+}
+
+// stashesIn returns names for the stash that git stash may apply.
+func stashesIn(words []string) []string {
+	if len(words) == 0 || !slices.Contains([]string{"pop", "apply", "branch"}, words[0]) {
+		return nil
+	}
+	last := words[len(words)-1]
+	return []string{"refs/stash", last, "refs/stash@{" + last + "}"}
+}
+
+// addRevisions asks git which objects the command names.
+func (c *command) addRevisions(request *gitcall.Request) error {
+	words, _ := beforeDashes(c.args)
+	var names []string
+	for _, word := range words {
+		if word == "-" {
+			word = "@{-1}"
+		}
+		names = append(names, revisionsIn(word)...)
+	}
+	if c.name == "stash" {
+		names = stashesIn(operands(c.args))
+	}
+	if !c.parents { // the worker always makes HEAD ready
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "HEAD" })
+	}
+	// Git gives up at some names, such as an upstream that is not set, and is then asked about the rest.
+	for len(names) > 0 {
+		answers, err := c.objectsNamed(names)
+		if err != nil {
+			return err
+		}
+		for i, answer := range answers {
+			id, kind, _ := strings.Cut(answer, " ")
+			if kind != "commit" && kind != "tree" {
+				continue
+			}
+			request.Objects = append(request.Objects, id)
+			if c.checksOut && !c.parents && (strings.HasPrefix(id, names[i]) || strings.Contains(names[i], "@{")) {
+				request.Literal = append(request.Literal, id)
+			}
+		}
+		names = names[min(len(answers), len(names)):]
+	}
+	return nil
+}
+
+// objectsNamed returns git's answers about some names, as far as it gives any, and then an empty one.
+func (c *command) objectsNamed(names []string) ([]string, error) {
+	var input strings.Builder
+	for _, name := range names {
+		if !strings.Contains(name, ":") {
+			name += "^{}" // past any tag
+		}
+		input.WriteString(name + "\n")
+	}
+	ask := exec.Command(c.git, append(c.locationOptions(), "cat-file", "--batch-check=%(objectname) %(objecttype)")...)
+	ask.Env, ask.Stdin = append(ask.Environ(), indexVariable+"="+noIndex), strings.NewReader(input.String())
+	output, err := ask.Output()
+	if _, gaveUp := err.(*exec.ExitError); err != nil && !gaveUp { //nolint:errorlint // Output does not wrap it
+		return nil, fmt.Errorf("git cat-file: %w", err)
+	}
+	return strings.Split(string(output), "\n"), nil
+}
