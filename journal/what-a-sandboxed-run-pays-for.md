@@ -44,7 +44,7 @@ The same logic takes about three times as long beside process agents as with inl
 | a core for the worker that its agents do not use | | 9% of the worker, and nothing in all | |
 | the nodes' code in huge pages | | none | |
 | `GOGC=400` | | 3% of the worker | within the noise |
-| the agent slows Go's monitor thread | MONITOR | none | signalling the threads costs what it saves |
+| the agent slows Go's monitor thread | 1d5badf | none | signalling the threads costs what it saves |
 
 ## Wrong guesses
 
