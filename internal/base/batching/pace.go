@@ -7,6 +7,8 @@
 package batching
 
 import (
+	"os"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -29,6 +31,11 @@ const (
 	slowShare  = 12
 	longestGap = 4 * time.Millisecond
 )
+
+var trialFactor = func() time.Duration {
+	factor, _ := strconv.Atoi(os.Getenv("GAP_FACTOR"))
+	return time.Duration(max(factor, 1))
+}()
 
 var (
 	origin  = time.Now()
@@ -79,7 +86,7 @@ func (p *Pacer) took(now time.Duration, items int, gap time.Duration) {
 	all := process.add(now, items)
 	process.Unlock()
 	if p.next = 0; p.rate.add(now, items) >= busyLoop && all >= busyProcess {
-		p.next = now + gap
+		p.next = now + gap*trialFactor
 	}
 }
 
