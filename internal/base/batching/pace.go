@@ -7,8 +7,6 @@
 package batching
 
 import (
-	"os"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -31,11 +29,6 @@ const (
 	slowShare  = 12
 	longestGap = 4 * time.Millisecond
 )
-
-var trialFactor = func() time.Duration {
-	factor, _ := strconv.Atoi(os.Getenv("GAP_FACTOR"))
-	return time.Duration(max(factor, 1))
-}()
 
 var (
 	origin  = time.Now()
@@ -86,7 +79,7 @@ func (p *Pacer) took(now time.Duration, items int, gap time.Duration) {
 	all := process.add(now, items)
 	process.Unlock()
 	if p.next = 0; p.rate.add(now, items) >= busyLoop && all >= busyProcess {
-		p.next = now + gap*trialFactor
+		p.next = now + gap
 	}
 }
 
