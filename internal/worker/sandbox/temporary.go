@@ -40,6 +40,6 @@ func (s *sandbox) watchTemporary(stop func(why error)) (unwatch func()) {
 	}
 	return s.temporary.Watch(&tempdisk.User{
 		Tenant: s.shape.tenant, Limit: int64(min(s.shape.limits.ScratchBytes, 1<<62)), Stop: stop,
-		Proc: fmt.Sprintf("/proc/%d/root/proc", s.initPID),
+		Proc: fmt.Sprintf("/proc/%d/root/proc", s.initPID), CPU: s.group.Used,
 	})
 }

@@ -34,6 +34,11 @@ type User struct {
 	Proc string
 	// Stop ends it. It may be called more than once, and after the command has ended.
 	Stop func(why error)
+	// CPU, unless nil, returns its CPU time so far, or zero if that is unknown.
+	CPU func() time.Duration
+
+	// noneUnlinkedAt was its CPU time when it was last found to hold no file without a name.
+	noneUnlinkedAt time.Duration
 }
 
 // tenant holds one tenant's running commands.
@@ -103,7 +108,7 @@ func bound(users map[*User]*Folders, free int64) (margin int64) {
 	margin = free / 4
 	for user, folders := range users {
 		u := folders.measure(user.Limit)
-		u.addUnlinked(user.Proc)
+		u.addUnlinkedOf(user)
 		switch {
 		case u.bytes > user.Limit:
 			user.Stop(fmt.Errorf("%w: its --scratch limit is %s", ErrFull, humanize.IBytes(uint64(user.Limit))))

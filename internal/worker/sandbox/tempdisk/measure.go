@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -76,6 +77,22 @@ func (u *usage) addFolder(parent int, name string, most int64, depth int) {
 				u.hidden = true
 			}
 		}
+	}
+}
+
+// addUnlinkedOf spares a command the search if it had no such file, and has not run since. Most agents are waiting.
+func (u *usage) addUnlinkedOf(user *User) {
+	var cpu time.Duration
+	if user.CPU != nil {
+		cpu = user.CPU()
+	}
+	if cpu != 0 && cpu == user.noneUnlinkedAt {
+		return
+	}
+	before := u.bytes
+	u.addUnlinked(user.Proc)
+	if u.bytes == before {
+		user.noneUnlinkedAt = cpu
 	}
 }
 
