@@ -52,6 +52,9 @@ It is added at the commit, where a repair cannot drop it as it would a stale wri
 A restart releases reservations and ends the attempt, so a sixth attempt that moved that way could lose. A move only changes which incarnation may speak for the run.
 The sandbox runs on until the leader has decided, and no call is answered meanwhile. So a move that fails loses no process, and no caller hears of work that the snapshot lacks.
 
+The incarnation alone was not enough of a fence. In the simulation (seed 5200309) a branch moved away and back while its first execution still waited for an answer.
+That one then committed old work, with no marker, and a snapshot landed twice. Every call now also names the move that brought the run to its caller.
+
 Other runs are left to finish on a stopping worker, since their processes are their work. If it dies first, that uses up no restart.
 
 ## Figures

@@ -34,7 +34,7 @@ func (rm *runManager) amend(r *run, amend *pb.Amend) *pb.Response {
 func (r *run) mayMove(move *pb.Move) bool {
 	from := move.GetAttempt()
 	current := from.GetSerial() == r.Serial && from.GetIncarnation() == r.Incarnation && from.GetNumber() == r.attempt()
-	return current && !r.between() && move.Number > r.ClosedMove
+	return current && from.Move == r.LastMove && !r.between() && move.Number > r.ClosedMove
 }
 
 // move gives a run to the worker that calls. It was admitted once, so no quota stands in its way.
@@ -46,7 +46,7 @@ func (rm *runManager) move(r *run, c *call) *pb.Response {
 	rm.scheduler.stopWaiting(r, &pb.Response{Status: pb.Response_FENCED})
 	next := r.CloneVT()
 	next.Node, next.Incarnation, next.Nonce = accept.Node, accept.Incarnation, accept.Nonce
-	next.ClosedMove = accept.Move.Number
+	next.ClosedMove, next.LastMove = accept.Move.Number, accept.Move.Number
 	return rm.logAmended(r, next)
 }
 

@@ -18,7 +18,7 @@ func (a *agent) move(number uint32) (*agent, *answer) {
 	})
 	heir := *a
 	heir.attempt = a.attempt.CloneVT()
-	heir.attempt.Incarnation = heirIncarnation
+	heir.attempt.Incarnation, heir.attempt.Move = heirIncarnation, number
 	return &heir, answer
 }
 
@@ -71,4 +71,21 @@ func TestALateAmendmentUndoesNothing(t *testing.T) {
 	a.check().ok()
 	c.pass(20 * time.Second)
 	same(t, c.reason("a"), api.ReasonTimeLimit)
+}
+
+func TestARunThatMovesBackIsFencedFromItsFirstExecution(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.boot("heir", roleWorker, heirIncarnation)
+	first := c.start("a")
+	second, answer := first.move(1)
+	answer.ok()
+	third, answer := c.acceptWith("a", func(accept *pb.Accept) {
+		accept.Restart, accept.Move = true, &pb.Move{Attempt: second.attempt, Number: 2}
+	})
+	third.began(answer).attempt.Move = 2
+	first.amend(&pb.Amend{ClosedMove: 1}).is(pb.Response_FENCED)
+	first.submit(nil, create("x")).is(pb.Response_FENCED)
+	_, answer = first.move(3)
+	answer.is(pb.Response_DUPLICATE)
+	third.submit(nil, create("x")).commits()
 }

@@ -50,7 +50,7 @@ func (l *Leader) decideForAttempt(c *call) {
 		l.answer(c, invalid(errors.New("no such run was accepted")))
 	case r == nil:
 		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
-	case r.Incarnation != attempt.Incarnation || r.orphaned:
+	case r.Incarnation != attempt.Incarnation || r.LastMove != attempt.Move || r.orphaned:
 		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
 	case request.GetFinish() != nil:
 		l.answer(c, l.runs.finish(r, request.GetFinish()))

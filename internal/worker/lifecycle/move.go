@@ -54,7 +54,7 @@ func (r *Run) Extend(ctx context.Context, more time.Duration) (time.Duration, er
 func (o *Open) Move(scratch []byte, calls *pb.SavedCalls, send func(*pb.Execute) error) error {
 	s := o.session
 	defer s.watch.pause()()
-	from := &pb.Attempt{Run: s.spec.Id, Serial: s.serial, Number: s.attempt.Load().Attempt, Incarnation: s.incarnation}
+	from := s.currentAttempt()
 	snapshot, err := s.storeForMove(scratch, calls)
 	if err != nil {
 		return err

@@ -245,7 +245,7 @@ var errFenced = errors.New("the cluster gave this worker up for lost")
 func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	request.Tenant = r.spec.Tenant
 	r.allowSlack(request)
-	request.Attempt = &pb.Attempt{Run: r.spec.Id, Serial: r.serial, Number: r.attempt.Load().Attempt, Incarnation: r.incarnation}
+	request.Attempt = r.currentAttempt()
 	for {
 		response, err := r.host.Sequencer.Call(ctx, request)
 		if err != nil {
@@ -266,6 +266,13 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 		default:
 			return nil, fmt.Errorf("%w: %s", limits.ErrExceeded, cmp.Or(response.Error, response.Refusal.GetDetail()))
 		}
+	}
+}
+
+func (r *Run) currentAttempt() *pb.Attempt {
+	return &pb.Attempt{
+		Run: r.spec.Id, Serial: r.serial, Number: r.attempt.Load().Attempt,
+		Incarnation: r.incarnation, Move: r.request.GetMove().GetNumber(),
 	}
 }
 

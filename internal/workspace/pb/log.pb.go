@@ -373,6 +373,8 @@ type Accepted struct {
 	Losses uint32 `protobuf:"varint,133,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Every one of them had been told to stop.
 	RestartUnused bool `protobuf:"varint,134,opt,name=restart_unused,json=restartUnused,proto3" json:"restart_unused,omitempty"`
+	// The number of the last Move that took effect.
+	LastMove      uint32 `protobuf:"varint,135,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,13 @@ func (x *Accepted) GetRestartUnused() bool {
 		return x.RestartUnused
 	}
 	return false
+}
+
+func (x *Accepted) GetLastMove() uint32 {
+	if x != nil {
+		return x.LastMove
+	}
+	return 0
 }
 
 // Orphaned says that a run's worker is lost. Its attempt is over and holds nothing, and it waits for another worker.
@@ -1799,7 +1808,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xa0\x05\n" +
+	"\x04kind\"\xbe\x05\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1828,7 +1837,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\vclosed_move\x18\x84\x01 \x01(\rR\n" +
 	"closedMove\x12\x17\n" +
 	"\x06losses\x18\x85\x01 \x01(\rR\x06losses\x12&\n" +
-	"\x0erestart_unused\x18\x86\x01 \x01(\bR\rrestartUnused\"D\n" +
+	"\x0erestart_unused\x18\x86\x01 \x01(\bR\rrestartUnused\x12\x1c\n" +
+	"\tlast_move\x18\x87\x01 \x01(\rR\blastMove\"D\n" +
 	"\bOrphaned\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12 \n" +
 	"\vwith_notice\x18\x82\x01 \x01(\bR\n" +

@@ -203,6 +203,7 @@ func (m *Accepted) CloneVT() *Accepted {
 	r.ClosedMove = m.ClosedMove
 	r.Losses = m.Losses
 	r.RestartUnused = m.RestartUnused
+	r.LastMove = m.LastMove
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1090,6 +1091,9 @@ func (this *Accepted) EqualVT(that *Accepted) bool {
 		return false
 	}
 	if this.RestartUnused != that.RestartUnused {
+		return false
+	}
+	if this.LastMove != that.LastMove {
 		return false
 	}
 	if this.Try != that.Try {
@@ -2196,6 +2200,13 @@ func (m *Accepted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.LastMove != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastMove))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.RestartUnused {
 		i--
@@ -3836,6 +3847,9 @@ func (m *Accepted) SizeVT() (n int) {
 	}
 	if m.RestartUnused {
 		n += 3
+	}
+	if m.LastMove != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastMove))
 	}
 	if m.Try != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Try))
@@ -5497,6 +5511,25 @@ func (m *Accepted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestartUnused = bool(v != 0)
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastMove", wireType)
+			}
+			m.LastMove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastMove |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)
@@ -9716,6 +9749,25 @@ func (m *Accepted) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RestartUnused = bool(v != 0)
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastMove", wireType)
+			}
+			m.LastMove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastMove |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)

@@ -491,8 +491,10 @@ type Attempt struct {
 	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	Serial uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Counts from 1.
-	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Number      uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The number of the Move that brought the run to the caller, if one did. A run may return to a worker that it left.
+	Move          uint32 `protobuf:"varint,130,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *Attempt) GetNumber() uint32 {
 func (x *Attempt) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Attempt) GetMove() uint32 {
+	if x != nil {
+		return x.Move
 	}
 	return 0
 }
@@ -3093,12 +3102,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"await_loss\x182 \x01(\v2\x1d.branchyard.cluster.AwaitLossH\x00R\tawaitLoss\x12A\n" +
 	"\vget_changes\x18( \x01(\v2\x1e.branchyard.cluster.GetChangesH\x00R\n" +
 	"getChangesB\x06\n" +
-	"\x04call\"m\n" +
+	"\x04call\"\x82\x01\n" +
 	"\aAttempt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"M\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x13\n" +
+	"\x04move\x18\x82\x01 \x01(\rR\x04move\"M\n" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
