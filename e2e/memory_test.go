@@ -179,6 +179,10 @@ func TestWorkOutlivesACommandThatOutgrowsMemory(t *testing.T) {
 	c := up(t, oneOfEach...)
 	c.ok("tenant", "set", "default", "--memory", "128MiB")
 	const hog = "dd if=/dev/zero of=/dev/null count=1 bs=400M"
+	// Each of these is smaller than the binary, which the branch's supervisor runs. It starts when the last holds its memory.
+	const crowd = `for i in $(seq 12); do
+		(dd if=/dev/zero count=1 bs=16M | (head -c 1 >/dev/null; echo; exec sleep 600) &) | read held
+	done; trap '' TERM; kill 0`
 
 	c.ok("run", "--id", "goes-on", "--", "sh", "-c", hog+"; echo $? >code")
 	contains(t, c.ok("cat", "code"), "137")
@@ -193,6 +197,7 @@ func TestWorkOutlivesACommandThatOutgrowsMemory(t *testing.T) {
 		c.ok("branch", "open", "--id", end)
 		c.ok("branch", "exec", end, "--", "touch", end)
 		c.exits(137, "branch", "exec", end, "--", "sh", "-c", "exec "+hog)
+		c.ok("branch", "exec", end, "--", "sh", "-c", crowd)
 		c.ok("branch", "exec", end, "--", "test", "-e", end)
 		c.ok("branch", end, end)
 	}

@@ -13,6 +13,9 @@ func TestAScriptedAgentStartsWithoutTheServersLibraries(t *testing.T) {
 	if strings.Contains(agent, "init encoding/gob ") {
 		t.Error("something imports encoding/gob, whose initialiser adds a twentieth to every start in a sandbox")
 	}
+	if supervisor := c.try("supervise-branch").stderr; strings.Contains(supervisor, "init github.com/opencontainers/go-digest ") {
+		t.Error("the stand-ins and the supervisor start after the libraries for images")
+	}
 	for _, library := range []string{"github.com/cockroachdb/pebble/v2", "github.com/branchyard/branchyard/api", "net/http", "github.com/hanwen/go-fuse/v2/splice"} {
 		if line := "init " + library + " "; strings.Contains(agent, line) || !strings.Contains(whole, line) {
 			t.Errorf("only commands should initialise %s", library)

@@ -16,7 +16,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -50,6 +49,9 @@ type shim struct {
 	searcher agent.Searcher
 	out      bytes.Buffer
 	errors   bytes.Buffer
+	// ballast is never touched. It puts off collections, since nearly all of a result is live until it is printed.
+	// Importing runtime/debug instead would have a dozen more libraries initialised before each search.
+	ballast []byte
 }
 
 var programs = map[string]func(*shim, []string) (int, error){"rg": (*shim).rg, "grep": (*shim).grep, "find": (*shim).find}
@@ -147,7 +149,7 @@ func (s *shim) search(query agent.Query, dir, operand string) (hits []agent.Hit,
 		if s.searcher, err = s.connect(); err != nil {
 			return nil, err
 		}
-		debug.SetGCPercent(400) // nearly all of a result is live until it is printed
+		s.ballast = make([]byte, 16<<20)
 	}
 	query.Path = dir
 	hits, err = s.searcher.Search(query)

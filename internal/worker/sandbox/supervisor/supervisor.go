@@ -56,6 +56,7 @@ type supervisor struct {
 func Main() int {
 	// A command's `pkill` must not end the branch. Ignoring these instead would have commands ignore them too.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM)
+	unmapUnusedCode()
 	if err := serve(); !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
 		fmt.Fprintln(os.Stderr, "branchyard: the open branch's supervisor has stopped:", err)
 	}
