@@ -117,6 +117,9 @@ func findNumber(content []byte, key string) (uint64, error) {
 
 // removeGroups removes a group and those beneath it, if they exist.
 func removeGroups(path string) error {
+	if syscall.Rmdir(path) == nil { // most have none beneath them
+		return nil
+	}
 	entries, err := os.ReadDir(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

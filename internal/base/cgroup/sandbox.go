@@ -20,6 +20,8 @@ type Sandbox struct {
 	memoryBytes uint64
 	kill        func()
 	evicted     atomic.Bool
+	// cpuSinceRead is HoldsMemory's.
+	cpuSinceRead time.Duration
 }
 
 // NewSandbox makes a group with the given limits.
@@ -105,10 +107,14 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 
 // HoldsMemory reports whether over a sixteenth of the group's limit is in use. That can be so with no program
 // left, since the kernel frees shared memory segments later, and kills a process rather than wait for that.
-func (s *Sandbox) HoldsMemory() bool {
-	if !s.tenant.tree.Enabled() {
+// cpu is what the group has used since the last call. Nothing is read until that adds up to enough to fill so much.
+func (s *Sandbox) HoldsMemory(cpu time.Duration) bool {
+	const margin = 4
+	s.cpuSinceRead += cpu
+	if !s.tenant.tree.Enabled() || s.cpuSinceRead.Seconds()*fillRate*margin < float64(s.memoryBytes/16) {
 		return false
 	}
+	s.cpuSinceRead = 0
 	used, err := s.peekNumber(memory, s.tenant.tree.version.memoryUsed, "")
 	return err != nil || used > s.memoryBytes/16
 }

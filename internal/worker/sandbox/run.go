@@ -26,6 +26,7 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	}
 
 	result, err := s.execute(ctx, command, streams.remote)
+	s.usedTemporary = err != nil || s.exited.UsedTemporary
 	if err != nil {
 		// Nothing of the command may run on once the caller has its answer.
 		s.init.kill()

@@ -134,7 +134,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 		s.tenant.Charge(result.CPU)
 	}
 	leaveCache()
-	go r.release(s, err == nil && !result.OutOfMemory && command.Layer == nil)
+	go r.release(s, result.CPU, err == nil && !result.OutOfMemory && command.Layer == nil)
 	switch cause := context.Cause(ctx); {
 	case result.Killed && errors.Is(cause, buildcache.ErrFull):
 		return result, cause
@@ -201,10 +201,10 @@ func (r *Runner) useCache(s *sandbox, command *Command, user *buildcache.User) (
 }
 
 // release puts a sandbox back in the pool once it is clean.
-func (r *Runner) release(s *sandbox, reusable bool) {
+func (r *Runner) release(s *sandbox, cpu time.Duration, reusable bool) {
 	defer r.pool.busy.Done()
 	r.pool.giveBack(s, func() bool {
-		return reusable && !s.expired(time.Now()) && s.clean() == nil && !s.group.HoldsMemory()
+		return reusable && !s.expired(time.Now()) && s.clean() == nil && !s.group.HoldsMemory(cpu)
 	})
 }
 

@@ -58,6 +58,8 @@ type sandbox struct {
 	cpuBefore time.Duration
 	// temporary is nil if all of its scratch space is in memory.
 	temporary *tempdisk.Folders
+	// usedTemporary is set unless those are known to be like new.
+	usedTemporary bool
 	// files lends descriptors to its connections.
 	files *pool
 	// exited is how the last command ended.
@@ -202,10 +204,11 @@ func (s *sandbox) clean() (err error) {
 			return err
 		}
 	}
-	if s.exited.UsedTemporary {
+	if s.usedTemporary {
 		if err := s.temporary.Reset(); err != nil {
 			return err
 		}
+		s.usedTemporary = false
 	}
 	if !s.exited.UsedScratch {
 		for _, socket := range s.sockets {

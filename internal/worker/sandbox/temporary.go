@@ -30,7 +30,7 @@ func (s *sandbox) dropTemporary() error {
 	case s.mayHaveSentDescriptors():
 		return s.temporary.Remove()
 	}
-	return s.temporary.Recycle()
+	return s.temporary.Recycle(!s.usedTemporary)
 }
 
 // watchTemporary has stop called if the temporary folders hold too much, until unwatch is called.

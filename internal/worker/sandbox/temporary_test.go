@@ -53,6 +53,10 @@ func TestTemporaryFoldersPassOnEmptyAndNotAfterADescriptorMayHaveBeenSent(t *tes
 	runner := newRunner(t, Options{})
 	expect(t, runner, shell("touch /tmp/a ~/a; ipcmk -Q >/dev/null"), "")
 	settle(runner)
+	kill := background(t, runner, shell("touch /tmp/unreported; echo; sleep 1000"))
+	runner.launcher.stop() // so init reports nothing
+	kill()
+	settle(runner)
 	expect(t, runner, shell("find /tmp ~ -mindepth 1; fallocate -l 1 /tmp/b 2>/dev/null; true"), "")
 	settle(runner)
 	if kept, _ := filepath.Glob(runner.caches.Dir + "/../scratch/*"); len(kept) > 0 {

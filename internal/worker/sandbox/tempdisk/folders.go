@@ -100,8 +100,8 @@ func (f *Folders) Reset() error {
 }
 
 // Recycle is Remove for folders of which no program can have a descriptor. Another sandbox may get them, emptied.
-func (f *Folders) Recycle() error {
-	if f.Reset() == nil {
+func (f *Folders) Recycle(untouched bool) error {
+	if untouched || f.Reset() == nil {
 		select {
 		case f.disk.spare <- f:
 			return nil
