@@ -33,7 +33,7 @@ With everything below, and other work on the servers, one run for each figure:
 | the kernel counts a group's threads by state (cgroup v1 only) | 0.32 ms* |
 | no `encoding/gob` in the binary | 0.2 to 0.5 ms and 40 page faults at each start |
 
-**Scratch space.** Init compares `statfs`, five `statx` and five lists of attributes with those of the new tmpfs. A time of change alone would not do, since older kernels advance it once a tick. Distrusting any scratch space used within a tick of its making would be exact too, but under overload sandboxes pass straight from one command to the next, so every run would pay just when none can afford to. A sandbox with IPC objects left is thrown away, which let `unshare` leave the filter's list of init's calls.
+**Scratch space.** *`/tmp` and `$HOME` have since [moved to the disk](an-ordinary-container.md).* Init compares `statfs`, five `statx` and five lists of attributes with those of the new tmpfs. A time of change alone would not do, since older kernels advance it once a tick. Distrusting any scratch space used within a tick of its making would be exact too, but under overload sandboxes pass straight from one command to the next, so every run would pay just when none can afford to. A sandbox with IPC objects left is thrown away, which let `unshare` leave the filter's list of init's calls.
 
 **The workspace's root.** [An earlier entry](one-mount-a-sandbox.md) rejected keeping the root inode, because the worker might forget a name. Now every name that the kernel asks about passes through one function, which notes those in the root and never removes one. Keeping the mount only when untouched was the other choice, and would have helped only the benchmark. Planted bugs that note no name, keep the root's listing, skip the message queues or the socket in a probe, or keep queued connections each fail a test.
 
