@@ -130,6 +130,8 @@ type RunSpec struct {
 	MemoryBytes  uint64 `protobuf:"varint,120,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	MaxProcesses uint32 `protobuf:"varint,121,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
 	ScratchBytes uint64 `protobuf:"varint,122,opt,name=scratch_bytes,json=scratchBytes,proto3" json:"scratch_bytes,omitempty"`
+	// The name of the image for those sandboxes. Empty means the tenant's.
+	Image string `protobuf:"bytes,123,opt,name=image,proto3" json:"image,omitempty"`
 	// The id of a snapshot to start from. It goes with a command or an open branch.
 	FromSnapshot string `protobuf:"bytes,130,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
 	// If the run's worker is lost, start the command again from the run's last snapshot.
@@ -320,6 +322,13 @@ func (x *RunSpec) GetScratchBytes() uint64 {
 		return x.ScratchBytes
 	}
 	return 0
+}
+
+func (x *RunSpec) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
 }
 
 func (x *RunSpec) GetFromSnapshot() string {
@@ -1249,7 +1258,7 @@ var File_branchyard_v1_run_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\n" +
-	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xa0\x06\n" +
+	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xb6\x06\n" +
 	"\aRunSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1277,7 +1286,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"auto_apply\x18U \x01(\v2\x14.branchyard.v1.ApplyR\tautoApply\x12!\n" +
 	"\fmemory_bytes\x18x \x01(\x04R\vmemoryBytes\x12#\n" +
 	"\rmax_processes\x18y \x01(\rR\fmaxProcesses\x12#\n" +
-	"\rscratch_bytes\x18z \x01(\x04R\fscratchBytes\x12$\n" +
+	"\rscratch_bytes\x18z \x01(\x04R\fscratchBytes\x12\x14\n" +
+	"\x05image\x18{ \x01(\tR\x05image\x12$\n" +
 	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\x12\x17\n" +
 	"\x06resume\x18\x83\x01 \x01(\bR\x06resumeB\b\n" +
 	"\x06_stdin\"e\n" +

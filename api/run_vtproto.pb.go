@@ -41,6 +41,7 @@ func (m *RunSpec) CloneVT() *RunSpec {
 	r.MemoryBytes = m.MemoryBytes
 	r.MaxProcesses = m.MaxProcesses
 	r.ScratchBytes = m.ScratchBytes
+	r.Image = m.Image
 	r.FromSnapshot = m.FromSnapshot
 	r.Resume = m.Resume
 	if rhs := m.Command; rhs != nil {
@@ -439,6 +440,9 @@ func (this *RunSpec) EqualVT(that *RunSpec) bool {
 		return false
 	}
 	if this.ScratchBytes != that.ScratchBytes {
+		return false
+	}
+	if this.Image != that.Image {
 		return false
 	}
 	if this.FromSnapshot != that.FromSnapshot {
@@ -923,6 +927,15 @@ func (m *RunSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.Image) > 0 {
+		i -= len(m.Image)
+		copy(dAtA[i:], m.Image)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Image)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.ScratchBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScratchBytes))
@@ -2022,6 +2035,10 @@ func (m *RunSpec) SizeVT() (n int) {
 	if m.ScratchBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScratchBytes))
 	}
+	l = len(m.Image)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.FromSnapshot)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3028,6 +3045,38 @@ func (m *RunSpec) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 123:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Image", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Image = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FromSnapshot", wireType)
@@ -6079,6 +6128,42 @@ func (m *RunSpec) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 123:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Image", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Image = stringValue
+			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FromSnapshot", wireType)

@@ -4057,6 +4057,128 @@ func (x *TenantList) GetTenants() []*Tenant {
 }
 
 // SetTenantRequest creates or changes a tenant.
+type AddImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// See Image.
+	Tenants []string `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Without it, the rest is checked and nothing changes.
+	Manifest      *ImageManifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Fence         *Fence         `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddImageRequest) Reset() {
+	*x = AddImageRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddImageRequest) ProtoMessage() {}
+
+func (x *AddImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddImageRequest.ProtoReflect.Descriptor instead.
+func (*AddImageRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *AddImageRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddImageRequest) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *AddImageRequest) GetManifest() *ImageManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *AddImageRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type ImageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImageRequest) Reset() {
+	*x = ImageRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImageRequest) ProtoMessage() {}
+
+func (x *ImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImageRequest.ProtoReflect.Descriptor instead.
+func (*ImageRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ImageRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ImageRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type SetTenantRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -4069,7 +4191,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4203,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4216,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -4130,7 +4252,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4264,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4277,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -4188,7 +4310,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4322,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4335,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Token) GetToken() string {
@@ -4237,7 +4359,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4371,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4384,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -4305,7 +4427,7 @@ type ChangeTrustRequest struct {
 
 func (x *ChangeTrustRequest) Reset() {
 	*x = ChangeTrustRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4439,7 @@ func (x *ChangeTrustRequest) String() string {
 func (*ChangeTrustRequest) ProtoMessage() {}
 
 func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4452,7 @@ func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTrustRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTrustRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ChangeTrustRequest) GetChange() *TrustChange {
@@ -4363,7 +4485,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4497,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4510,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -4454,7 +4576,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4588,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4601,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4562,7 +4684,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4696,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4709,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4621,7 +4743,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4755,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +4768,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4702,7 +4824,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4836,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4849,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -4810,7 +4932,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4944,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +4957,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Activity) GetSpanMs() uint32 {
@@ -4883,7 +5005,7 @@ type ActivityStep struct {
 
 func (x *ActivityStep) Reset() {
 	*x = ActivityStep{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +5017,7 @@ func (x *ActivityStep) String() string {
 func (*ActivityStep) ProtoMessage() {}
 
 func (x *ActivityStep) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +5030,7 @@ func (x *ActivityStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
 func (*ActivityStep) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ActivityStep) GetSpanMs() uint32 {
@@ -4941,7 +5063,7 @@ type TenantActivity struct {
 
 func (x *TenantActivity) Reset() {
 	*x = TenantActivity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4953,7 +5075,7 @@ func (x *TenantActivity) String() string {
 func (*TenantActivity) ProtoMessage() {}
 
 func (x *TenantActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4966,7 +5088,7 @@ func (x *TenantActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
 func (*TenantActivity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *TenantActivity) GetName() string {
@@ -5028,7 +5150,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5162,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5175,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{71}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -5110,7 +5232,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[72]
+	mi := &file_branchyard_v1_service_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5244,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[72]
+	mi := &file_branchyard_v1_service_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5163,7 +5285,7 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
+	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1cbranchyard/v1/campaign.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
 	"\x05Empty\"p\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -5480,7 +5602,15 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"=\n" +
 	"\n" +
 	"TenantList\x12/\n" +
-	"\atenants\x18\x01 \x03(\v2\x15.branchyard.v1.TenantR\atenants\"\x85\x01\n" +
+	"\atenants\x18\x01 \x03(\v2\x15.branchyard.v1.TenantR\atenants\"\xa5\x01\n" +
+	"\x0fAddImageRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\atenants\x18\x02 \x03(\tR\atenants\x128\n" +
+	"\bmanifest\x18\x03 \x01(\v2\x1c.branchyard.v1.ImageManifestR\bmanifest\x12*\n" +
+	"\x05fence\x18\x04 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"N\n" +
+	"\fImageRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
+	"\x05fence\x18\x02 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x85\x01\n" +
 	"\x10SetTenantRequest\x12-\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x06tenant\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12*\n" +
@@ -5566,7 +5696,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\x98\x18\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xa6\x1b\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5606,7 +5736,9 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\fListMessages\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.MessageList\x12F\n" +
 	"\rListMailboxes\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.MailboxList\x128\n" +
 	"\tGetPolicy\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Policy\x12>\n" +
-	"\vListTenants\x12\x14.branchyard.v1.Empty\x1a\x19.branchyard.v1.TenantList\x128\n" +
+	"\vListTenants\x12\x14.branchyard.v1.Empty\x1a\x19.branchyard.v1.TenantList\x12<\n" +
+	"\n" +
+	"ListImages\x12\x14.branchyard.v1.Empty\x1a\x18.branchyard.v1.ImageList\x128\n" +
 	"\tGetStatus\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Status\x12<\n" +
 	"\vGetActivity\x12\x14.branchyard.v1.Empty\x1a\x17.branchyard.v1.Activity\x12D\n" +
 	"\tSetPolicy\x12\x1f.branchyard.v1.SetPolicyRequest\x1a\x16.branchyard.v1.Receipt\x12C\n" +
@@ -5615,7 +5747,12 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\fRevokeTokens\x12\x1b.branchyard.v1.TokenRequest\x1a\x14.branchyard.v1.Empty\x12B\n" +
 	"\tConfigure\x12\x1f.branchyard.v1.ConfigureRequest\x1a\x14.branchyard.v1.Empty\x12F\n" +
 	"\vChangeTrust\x12!.branchyard.v1.ChangeTrustRequest\x1a\x14.branchyard.v1.Empty\x12=\n" +
-	"\x04Join\x12\x1a.branchyard.v1.JoinRequest\x1a\x19.branchyard.v1.JoinResult\x12;\n" +
+	"\x04Join\x12\x1a.branchyard.v1.JoinRequest\x1a\x19.branchyard.v1.JoinResult\x12>\n" +
+	"\fPutImagePart\x12\x18.branchyard.v1.ImagePart\x1a\x14.branchyard.v1.Empty\x12B\n" +
+	"\fGetImagePart\x12\x18.branchyard.v1.ImagePart\x1a\x18.branchyard.v1.ImagePart\x12@\n" +
+	"\bAddImage\x12\x1e.branchyard.v1.AddImageRequest\x1a\x14.branchyard.v1.Image\x12@\n" +
+	"\vRemoveImage\x12\x1b.branchyard.v1.ImageRequest\x1a\x14.branchyard.v1.Empty\x12F\n" +
+	"\x10GetImageManifest\x12\x14.branchyard.v1.Image\x1a\x1c.branchyard.v1.ImageManifest\x12;\n" +
 	"\x06Verify\x12\x14.branchyard.v1.Empty\x1a\x1b.branchyard.v1.VerifyReportB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
@@ -5631,7 +5768,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),                  // 1: branchyard.v1.Empty
@@ -5692,187 +5829,208 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*Policy)(nil),                 // 56: branchyard.v1.Policy
 	(*SetPolicyRequest)(nil),       // 57: branchyard.v1.SetPolicyRequest
 	(*TenantList)(nil),             // 58: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil),       // 59: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),           // 60: branchyard.v1.TokenRequest
-	(*Token)(nil),                  // 61: branchyard.v1.Token
-	(*ConfigureRequest)(nil),       // 62: branchyard.v1.ConfigureRequest
-	(*ChangeTrustRequest)(nil),     // 63: branchyard.v1.ChangeTrustRequest
-	(*Status)(nil),                 // 64: branchyard.v1.Status
-	(*NodeStatus)(nil),             // 65: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),            // 66: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),          // 67: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),           // 68: branchyard.v1.TenantStatus
-	(*Activity)(nil),               // 69: branchyard.v1.Activity
-	(*ActivityStep)(nil),           // 70: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),         // 71: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),           // 72: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil),      // 73: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),                // 74: branchyard.v1.RunSpec
-	(*Receipt)(nil),                // 75: branchyard.v1.Receipt
-	(*LiveRun)(nil),                // 76: branchyard.v1.LiveRun
-	(*Reservation)(nil),            // 77: branchyard.v1.Reservation
-	(*Tenant)(nil),                 // 78: branchyard.v1.Tenant
-	(*TrustChange)(nil),            // 79: branchyard.v1.TrustChange
-	(*StartCampaignRequest)(nil),   // 80: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 81: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 82: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 83: branchyard.v1.ControlCampaignRequest
-	(*JoinRequest)(nil),            // 84: branchyard.v1.JoinRequest
-	(*StartCampaignResult)(nil),    // 85: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 86: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 87: branchyard.v1.CampaignList
-	(*JoinResult)(nil),             // 88: branchyard.v1.JoinResult
+	(*AddImageRequest)(nil),        // 59: branchyard.v1.AddImageRequest
+	(*ImageRequest)(nil),           // 60: branchyard.v1.ImageRequest
+	(*SetTenantRequest)(nil),       // 61: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),           // 62: branchyard.v1.TokenRequest
+	(*Token)(nil),                  // 63: branchyard.v1.Token
+	(*ConfigureRequest)(nil),       // 64: branchyard.v1.ConfigureRequest
+	(*ChangeTrustRequest)(nil),     // 65: branchyard.v1.ChangeTrustRequest
+	(*Status)(nil),                 // 66: branchyard.v1.Status
+	(*NodeStatus)(nil),             // 67: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),            // 68: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),          // 69: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),           // 70: branchyard.v1.TenantStatus
+	(*Activity)(nil),               // 71: branchyard.v1.Activity
+	(*ActivityStep)(nil),           // 72: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),         // 73: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),           // 74: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil),      // 75: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),                // 76: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 77: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 78: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 79: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 80: branchyard.v1.Tenant
+	(*ImageManifest)(nil),          // 81: branchyard.v1.ImageManifest
+	(*TrustChange)(nil),            // 82: branchyard.v1.TrustChange
+	(*StartCampaignRequest)(nil),   // 83: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 84: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 85: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 86: branchyard.v1.ControlCampaignRequest
+	(*JoinRequest)(nil),            // 87: branchyard.v1.JoinRequest
+	(*ImagePart)(nil),              // 88: branchyard.v1.ImagePart
+	(*Image)(nil),                  // 89: branchyard.v1.Image
+	(*StartCampaignResult)(nil),    // 90: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 91: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 92: branchyard.v1.CampaignList
+	(*ImageList)(nil),              // 93: branchyard.v1.ImageList
+	(*JoinResult)(nil),             // 94: branchyard.v1.JoinResult
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	74, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	75, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
-	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
-	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
-	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
-	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
-	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
-	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	75, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	76, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	76, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	75, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	76, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
-	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	75, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
-	8,  // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
-	23, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
-	24, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
-	24, // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
-	77, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	29, // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	29, // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	31, // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	35, // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	37, // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	52, // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	36, // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
-	75, // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	40, // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	39, // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	31, // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	31, // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	40, // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
-	48, // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,  // 34: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	73, // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	39, // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	50, // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	52, // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	78, // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	78, // 40: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	15, // 41: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 42: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 43: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	79, // 44: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
-	15, // 45: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
-	65, // 46: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	66, // 47: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	68, // 48: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	67, // 49: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	71, // 50: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	70, // 51: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,  // 52: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 53: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 54: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 55: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 56: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 57: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 58: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 59: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 60: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	74, // 61: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	80, // 62: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	81, // 63: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	82, // 64: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	83, // 65: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
-	17, // 66: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 67: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 68: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 69: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	22, // 70: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
-	1,  // 71: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	28, // 72: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	28, // 73: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	32, // 74: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	34, // 75: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	41, // 76: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	43, // 77: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	44, // 78: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	46, // 79: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	49, // 80: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	49, // 81: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	49, // 82: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	49, // 83: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	49, // 84: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	49, // 85: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 86: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 87: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 88: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 89: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	57, // 90: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	59, // 91: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	60, // 92: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	60, // 93: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	62, // 94: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	63, // 95: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
-	84, // 96: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	1,  // 97: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 98: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 99: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 100: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 101: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 102: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 103: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 104: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 105: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	26, // 106: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,  // 107: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	85, // 108: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	86, // 109: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	87, // 110: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	86, // 111: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21, // 112: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 113: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 114: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 115: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	21, // 116: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
-	27, // 117: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	30, // 118: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	31, // 119: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	33, // 120: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	38, // 121: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	42, // 122: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	42, // 123: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	45, // 124: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	47, // 125: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	50, // 126: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	51, // 127: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	52, // 128: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	53, // 129: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	54, // 130: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	55, // 131: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	56, // 132: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	58, // 133: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	64, // 134: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	69, // 135: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	75, // 136: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	78, // 137: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	61, // 138: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 139: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 140: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,  // 141: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	88, // 142: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	72, // 143: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	98, // [98:144] is the sub-list for method output_type
-	52, // [52:98] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	76,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	77,  // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	8,   // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
+	5,   // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
+	3,   // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
+	4,   // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
+	8,   // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
+	4,   // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
+	77,  // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	78,  // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	78,  // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	77,  // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	78,  // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	15,  // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
+	77,  // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	8,   // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
+	23,  // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
+	24,  // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
+	24,  // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
+	79,  // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	29,  // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	29,  // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	31,  // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	35,  // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	37,  // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	52,  // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	36,  // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
+	77,  // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	40,  // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	39,  // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	31,  // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	31,  // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	40,  // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
+	48,  // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,   // 34: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	75,  // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	39,  // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	50,  // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	52,  // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	80,  // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	81,  // 40: branchyard.v1.AddImageRequest.manifest:type_name -> branchyard.v1.ImageManifest
+	15,  // 41: branchyard.v1.AddImageRequest.fence:type_name -> branchyard.v1.Fence
+	15,  // 42: branchyard.v1.ImageRequest.fence:type_name -> branchyard.v1.Fence
+	80,  // 43: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15,  // 44: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15,  // 45: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	15,  // 46: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	82,  // 47: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
+	15,  // 48: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
+	67,  // 49: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	68,  // 50: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	70,  // 51: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	69,  // 52: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	73,  // 53: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	72,  // 54: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,   // 55: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,   // 56: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,   // 57: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,   // 58: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10,  // 59: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12,  // 60: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14,  // 61: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16,  // 62: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,   // 63: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	76,  // 64: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	83,  // 65: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	84,  // 66: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	85,  // 67: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	86,  // 68: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	17,  // 69: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18,  // 70: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19,  // 71: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20,  // 72: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	22,  // 73: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
+	1,   // 74: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	28,  // 75: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	28,  // 76: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	32,  // 77: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	34,  // 78: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	41,  // 79: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	43,  // 80: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	44,  // 81: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	46,  // 82: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	49,  // 83: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	49,  // 84: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	49,  // 85: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	49,  // 86: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	49,  // 87: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	49,  // 88: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,   // 89: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,   // 90: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,   // 91: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
+	1,   // 92: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,   // 93: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	57,  // 94: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	61,  // 95: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	62,  // 96: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	62,  // 97: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	64,  // 98: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	65,  // 99: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
+	87,  // 100: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	88,  // 101: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
+	88,  // 102: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
+	59,  // 103: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
+	60,  // 104: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
+	89,  // 105: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
+	1,   // 106: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,   // 107: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,   // 108: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,   // 109: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,   // 110: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11,  // 111: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13,  // 112: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,   // 113: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11,  // 114: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	26,  // 115: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,   // 116: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	90,  // 117: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	91,  // 118: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	92,  // 119: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	91,  // 120: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21,  // 121: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21,  // 122: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21,  // 123: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21,  // 124: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21,  // 125: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	27,  // 126: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	30,  // 127: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	31,  // 128: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	33,  // 129: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	38,  // 130: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	42,  // 131: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	42,  // 132: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	45,  // 133: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	47,  // 134: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	50,  // 135: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	51,  // 136: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	52,  // 137: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	53,  // 138: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	54,  // 139: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	55,  // 140: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	56,  // 141: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	58,  // 142: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	93,  // 143: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
+	66,  // 144: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	71,  // 145: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	77,  // 146: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	80,  // 147: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	63,  // 148: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,   // 149: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,   // 150: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,   // 151: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	94,  // 152: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	1,   // 153: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
+	88,  // 154: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
+	89,  // 155: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
+	1,   // 156: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
+	81,  // 157: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
+	74,  // 158: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	107, // [107:159] is the sub-list for method output_type
+	55,  // [55:107] is the sub-list for method input_type
+	55,  // [55:55] is the sub-list for extension type_name
+	55,  // [55:55] is the sub-list for extension extendee
+	0,   // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -5881,6 +6039,7 @@ func file_branchyard_v1_service_proto_init() {
 		return
 	}
 	file_branchyard_v1_campaign_proto_init()
+	file_branchyard_v1_image_proto_init()
 	file_branchyard_v1_run_proto_init()
 	file_branchyard_v1_tenant_proto_init()
 	file_branchyard_v1_trust_proto_init()
@@ -5892,15 +6051,15 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[42].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[48].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[61].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[68].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[63].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,7 +45,9 @@ type Tenant struct {
 	// NAME=VALUE pairs given to runs and masked in their output. Listings leave out the values.
 	Secrets []string `protobuf:"bytes,12,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	// A folder on every worker to use as the sandbox's root.
-	Rootfs       string `protobuf:"bytes,13,opt,name=rootfs,proto3" json:"rootfs,omitempty"`
+	Rootfs string `protobuf:"bytes,13,opt,name=rootfs,proto3" json:"rootfs,omitempty"`
+	// The name of an image to use as the root instead.
+	Image        string `protobuf:"bytes,120,opt,name=image,proto3" json:"image,omitempty"`
 	MemoryBytes  uint64 `protobuf:"varint,14,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	MaxProcesses uint32 `protobuf:"varint,15,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
 	ScratchBytes uint64 `protobuf:"varint,16,opt,name=scratch_bytes,json=scratchBytes,proto3" json:"scratch_bytes,omitempty"`
@@ -185,6 +187,13 @@ func (x *Tenant) GetRootfs() string {
 	return ""
 }
 
+func (x *Tenant) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
 func (x *Tenant) GetMemoryBytes() uint64 {
 	if x != nil {
 		return x.MemoryBytes
@@ -252,7 +261,7 @@ var File_branchyard_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xd7\x05\n" +
+	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xed\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +
@@ -269,7 +278,8 @@ const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\vallow_hosts\x18\v \x03(\tR\n" +
 	"allowHosts\x12\x18\n" +
 	"\asecrets\x18\f \x03(\tR\asecrets\x12\x16\n" +
-	"\x06rootfs\x18\r \x01(\tR\x06rootfs\x12!\n" +
+	"\x06rootfs\x18\r \x01(\tR\x06rootfs\x12\x14\n" +
+	"\x05image\x18x \x01(\tR\x05image\x12!\n" +
 	"\fmemory_bytes\x18\x0e \x01(\x04R\vmemoryBytes\x12#\n" +
 	"\rmax_processes\x18\x0f \x01(\rR\fmaxProcesses\x12#\n" +
 	"\rscratch_bytes\x18\x10 \x01(\x04R\fscratchBytes\x12\x1f\n" +

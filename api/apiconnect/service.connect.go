@@ -112,6 +112,8 @@ const (
 	BranchyardGetPolicyProcedure = "/branchyard.v1.Branchyard/GetPolicy"
 	// BranchyardListTenantsProcedure is the fully-qualified name of the Branchyard's ListTenants RPC.
 	BranchyardListTenantsProcedure = "/branchyard.v1.Branchyard/ListTenants"
+	// BranchyardListImagesProcedure is the fully-qualified name of the Branchyard's ListImages RPC.
+	BranchyardListImagesProcedure = "/branchyard.v1.Branchyard/ListImages"
 	// BranchyardGetStatusProcedure is the fully-qualified name of the Branchyard's GetStatus RPC.
 	BranchyardGetStatusProcedure = "/branchyard.v1.Branchyard/GetStatus"
 	// BranchyardGetActivityProcedure is the fully-qualified name of the Branchyard's GetActivity RPC.
@@ -130,6 +132,17 @@ const (
 	BranchyardChangeTrustProcedure = "/branchyard.v1.Branchyard/ChangeTrust"
 	// BranchyardJoinProcedure is the fully-qualified name of the Branchyard's Join RPC.
 	BranchyardJoinProcedure = "/branchyard.v1.Branchyard/Join"
+	// BranchyardPutImagePartProcedure is the fully-qualified name of the Branchyard's PutImagePart RPC.
+	BranchyardPutImagePartProcedure = "/branchyard.v1.Branchyard/PutImagePart"
+	// BranchyardGetImagePartProcedure is the fully-qualified name of the Branchyard's GetImagePart RPC.
+	BranchyardGetImagePartProcedure = "/branchyard.v1.Branchyard/GetImagePart"
+	// BranchyardAddImageProcedure is the fully-qualified name of the Branchyard's AddImage RPC.
+	BranchyardAddImageProcedure = "/branchyard.v1.Branchyard/AddImage"
+	// BranchyardRemoveImageProcedure is the fully-qualified name of the Branchyard's RemoveImage RPC.
+	BranchyardRemoveImageProcedure = "/branchyard.v1.Branchyard/RemoveImage"
+	// BranchyardGetImageManifestProcedure is the fully-qualified name of the Branchyard's
+	// GetImageManifest RPC.
+	BranchyardGetImageManifestProcedure = "/branchyard.v1.Branchyard/GetImageManifest"
 	// BranchyardVerifyProcedure is the fully-qualified name of the Branchyard's Verify RPC.
 	BranchyardVerifyProcedure = "/branchyard.v1.Branchyard/Verify"
 )
@@ -186,6 +199,7 @@ type BranchyardClient interface {
 	ListMailboxes(context.Context, *api.KeyRequest) (*api.MailboxList, error)
 	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
 	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
+	ListImages(context.Context, *api.Empty) (*api.ImageList, error)
 	GetStatus(context.Context, *api.Empty) (*api.Status, error)
 	GetActivity(context.Context, *api.Empty) (*api.Activity, error)
 	// The rest is for the operator.
@@ -196,6 +210,13 @@ type BranchyardClient interface {
 	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
 	ChangeTrust(context.Context, *api.ChangeTrustRequest) (*api.Empty, error)
 	Join(context.Context, *api.JoinRequest) (*api.JoinResult, error)
+	// With no data, PutImagePart stores nothing, and answers not_found unless the cluster has the part.
+	PutImagePart(context.Context, *api.ImagePart) (*api.Empty, error)
+	GetImagePart(context.Context, *api.ImagePart) (*api.ImagePart, error)
+	AddImage(context.Context, *api.AddImageRequest) (*api.Image, error)
+	RemoveImage(context.Context, *api.ImageRequest) (*api.Empty, error)
+	// GetImageManifest goes by the digest alone.
+	GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
@@ -426,6 +447,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("ListTenants")),
 			connect.WithClientOptions(opts...),
 		),
+		listImages: connect.NewClient[api.Empty, api.ImageList](
+			httpClient,
+			baseURL+BranchyardListImagesProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ListImages")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[api.Empty, api.Status](
 			httpClient,
 			baseURL+BranchyardGetStatusProcedure,
@@ -480,6 +507,36 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("Join")),
 			connect.WithClientOptions(opts...),
 		),
+		putImagePart: connect.NewClient[api.ImagePart, api.Empty](
+			httpClient,
+			baseURL+BranchyardPutImagePartProcedure,
+			connect.WithSchema(branchyardMethods.ByName("PutImagePart")),
+			connect.WithClientOptions(opts...),
+		),
+		getImagePart: connect.NewClient[api.ImagePart, api.ImagePart](
+			httpClient,
+			baseURL+BranchyardGetImagePartProcedure,
+			connect.WithSchema(branchyardMethods.ByName("GetImagePart")),
+			connect.WithClientOptions(opts...),
+		),
+		addImage: connect.NewClient[api.AddImageRequest, api.Image](
+			httpClient,
+			baseURL+BranchyardAddImageProcedure,
+			connect.WithSchema(branchyardMethods.ByName("AddImage")),
+			connect.WithClientOptions(opts...),
+		),
+		removeImage: connect.NewClient[api.ImageRequest, api.Empty](
+			httpClient,
+			baseURL+BranchyardRemoveImageProcedure,
+			connect.WithSchema(branchyardMethods.ByName("RemoveImage")),
+			connect.WithClientOptions(opts...),
+		),
+		getImageManifest: connect.NewClient[api.Image, api.ImageManifest](
+			httpClient,
+			baseURL+BranchyardGetImageManifestProcedure,
+			connect.WithSchema(branchyardMethods.ByName("GetImageManifest")),
+			connect.WithClientOptions(opts...),
+		),
 		verify: connect.NewClient[api.Empty, api.VerifyReport](
 			httpClient,
 			baseURL+BranchyardVerifyProcedure,
@@ -527,6 +584,7 @@ type branchyardClient struct {
 	listMailboxes    *connect.Client[api.KeyRequest, api.MailboxList]
 	getPolicy        *connect.Client[api.Empty, api.Policy]
 	listTenants      *connect.Client[api.Empty, api.TenantList]
+	listImages       *connect.Client[api.Empty, api.ImageList]
 	getStatus        *connect.Client[api.Empty, api.Status]
 	getActivity      *connect.Client[api.Empty, api.Activity]
 	setPolicy        *connect.Client[api.SetPolicyRequest, api.Receipt]
@@ -536,6 +594,11 @@ type branchyardClient struct {
 	configure        *connect.Client[api.ConfigureRequest, api.Empty]
 	changeTrust      *connect.Client[api.ChangeTrustRequest, api.Empty]
 	join             *connect.Client[api.JoinRequest, api.JoinResult]
+	putImagePart     *connect.Client[api.ImagePart, api.Empty]
+	getImagePart     *connect.Client[api.ImagePart, api.ImagePart]
+	addImage         *connect.Client[api.AddImageRequest, api.Image]
+	removeImage      *connect.Client[api.ImageRequest, api.Empty]
+	getImageManifest *connect.Client[api.Image, api.ImageManifest]
 	verify           *connect.Client[api.Empty, api.VerifyReport]
 }
 
@@ -831,6 +894,15 @@ func (c *branchyardClient) ListTenants(ctx context.Context, req *api.Empty) (*ap
 	return nil, err
 }
 
+// ListImages calls branchyard.v1.Branchyard.ListImages.
+func (c *branchyardClient) ListImages(ctx context.Context, req *api.Empty) (*api.ImageList, error) {
+	response, err := c.listImages.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls branchyard.v1.Branchyard.GetStatus.
 func (c *branchyardClient) GetStatus(ctx context.Context, req *api.Empty) (*api.Status, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -912,6 +984,51 @@ func (c *branchyardClient) Join(ctx context.Context, req *api.JoinRequest) (*api
 	return nil, err
 }
 
+// PutImagePart calls branchyard.v1.Branchyard.PutImagePart.
+func (c *branchyardClient) PutImagePart(ctx context.Context, req *api.ImagePart) (*api.Empty, error) {
+	response, err := c.putImagePart.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetImagePart calls branchyard.v1.Branchyard.GetImagePart.
+func (c *branchyardClient) GetImagePart(ctx context.Context, req *api.ImagePart) (*api.ImagePart, error) {
+	response, err := c.getImagePart.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AddImage calls branchyard.v1.Branchyard.AddImage.
+func (c *branchyardClient) AddImage(ctx context.Context, req *api.AddImageRequest) (*api.Image, error) {
+	response, err := c.addImage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveImage calls branchyard.v1.Branchyard.RemoveImage.
+func (c *branchyardClient) RemoveImage(ctx context.Context, req *api.ImageRequest) (*api.Empty, error) {
+	response, err := c.removeImage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetImageManifest calls branchyard.v1.Branchyard.GetImageManifest.
+func (c *branchyardClient) GetImageManifest(ctx context.Context, req *api.Image) (*api.ImageManifest, error) {
+	response, err := c.getImageManifest.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Verify calls branchyard.v1.Branchyard.Verify.
 func (c *branchyardClient) Verify(ctx context.Context, req *api.Empty) (*api.VerifyReport, error) {
 	response, err := c.verify.CallUnary(ctx, connect.NewRequest(req))
@@ -973,6 +1090,7 @@ type BranchyardHandler interface {
 	ListMailboxes(context.Context, *api.KeyRequest) (*api.MailboxList, error)
 	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
 	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
+	ListImages(context.Context, *api.Empty) (*api.ImageList, error)
 	GetStatus(context.Context, *api.Empty) (*api.Status, error)
 	GetActivity(context.Context, *api.Empty) (*api.Activity, error)
 	// The rest is for the operator.
@@ -983,6 +1101,13 @@ type BranchyardHandler interface {
 	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
 	ChangeTrust(context.Context, *api.ChangeTrustRequest) (*api.Empty, error)
 	Join(context.Context, *api.JoinRequest) (*api.JoinResult, error)
+	// With no data, PutImagePart stores nothing, and answers not_found unless the cluster has the part.
+	PutImagePart(context.Context, *api.ImagePart) (*api.Empty, error)
+	GetImagePart(context.Context, *api.ImagePart) (*api.ImagePart, error)
+	AddImage(context.Context, *api.AddImageRequest) (*api.Image, error)
+	RemoveImage(context.Context, *api.ImageRequest) (*api.Empty, error)
+	// GetImageManifest goes by the digest alone.
+	GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
@@ -1209,6 +1334,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("ListTenants")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardListImagesHandler := connect.NewUnaryHandlerSimple(
+		BranchyardListImagesProcedure,
+		svc.ListImages,
+		connect.WithSchema(branchyardMethods.ByName("ListImages")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardGetStatusHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetStatusProcedure,
 		svc.GetStatus,
@@ -1261,6 +1392,36 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardJoinProcedure,
 		svc.Join,
 		connect.WithSchema(branchyardMethods.ByName("Join")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardPutImagePartHandler := connect.NewUnaryHandlerSimple(
+		BranchyardPutImagePartProcedure,
+		svc.PutImagePart,
+		connect.WithSchema(branchyardMethods.ByName("PutImagePart")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardGetImagePartHandler := connect.NewUnaryHandlerSimple(
+		BranchyardGetImagePartProcedure,
+		svc.GetImagePart,
+		connect.WithSchema(branchyardMethods.ByName("GetImagePart")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardAddImageHandler := connect.NewUnaryHandlerSimple(
+		BranchyardAddImageProcedure,
+		svc.AddImage,
+		connect.WithSchema(branchyardMethods.ByName("AddImage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardRemoveImageHandler := connect.NewUnaryHandlerSimple(
+		BranchyardRemoveImageProcedure,
+		svc.RemoveImage,
+		connect.WithSchema(branchyardMethods.ByName("RemoveImage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardGetImageManifestHandler := connect.NewUnaryHandlerSimple(
+		BranchyardGetImageManifestProcedure,
+		svc.GetImageManifest,
+		connect.WithSchema(branchyardMethods.ByName("GetImageManifest")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardVerifyHandler := connect.NewUnaryHandlerSimple(
@@ -1343,6 +1504,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardGetPolicyHandler.ServeHTTP(w, r)
 		case BranchyardListTenantsProcedure:
 			branchyardListTenantsHandler.ServeHTTP(w, r)
+		case BranchyardListImagesProcedure:
+			branchyardListImagesHandler.ServeHTTP(w, r)
 		case BranchyardGetStatusProcedure:
 			branchyardGetStatusHandler.ServeHTTP(w, r)
 		case BranchyardGetActivityProcedure:
@@ -1361,6 +1524,16 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardChangeTrustHandler.ServeHTTP(w, r)
 		case BranchyardJoinProcedure:
 			branchyardJoinHandler.ServeHTTP(w, r)
+		case BranchyardPutImagePartProcedure:
+			branchyardPutImagePartHandler.ServeHTTP(w, r)
+		case BranchyardGetImagePartProcedure:
+			branchyardGetImagePartHandler.ServeHTTP(w, r)
+		case BranchyardAddImageProcedure:
+			branchyardAddImageHandler.ServeHTTP(w, r)
+		case BranchyardRemoveImageProcedure:
+			branchyardRemoveImageHandler.ServeHTTP(w, r)
+		case BranchyardGetImageManifestProcedure:
+			branchyardGetImageManifestHandler.ServeHTTP(w, r)
 		case BranchyardVerifyProcedure:
 			branchyardVerifyHandler.ServeHTTP(w, r)
 		default:
@@ -1516,6 +1689,10 @@ func (UnimplementedBranchyardHandler) ListTenants(context.Context, *api.Empty) (
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListTenants is not implemented"))
 }
 
+func (UnimplementedBranchyardHandler) ListImages(context.Context, *api.Empty) (*api.ImageList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListImages is not implemented"))
+}
+
 func (UnimplementedBranchyardHandler) GetStatus(context.Context, *api.Empty) (*api.Status, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetStatus is not implemented"))
 }
@@ -1550,6 +1727,26 @@ func (UnimplementedBranchyardHandler) ChangeTrust(context.Context, *api.ChangeTr
 
 func (UnimplementedBranchyardHandler) Join(context.Context, *api.JoinRequest) (*api.JoinResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Join is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) PutImagePart(context.Context, *api.ImagePart) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.PutImagePart is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) GetImagePart(context.Context, *api.ImagePart) (*api.ImagePart, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetImagePart is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) AddImage(context.Context, *api.AddImageRequest) (*api.Image, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.AddImage is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) RemoveImage(context.Context, *api.ImageRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.RemoveImage is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetImageManifest is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) Verify(context.Context, *api.Empty) (*api.VerifyReport, error) {

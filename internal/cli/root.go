@@ -68,7 +68,7 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 	AddGroup(root, "Inside a run", newRefresh(), newSnapshot(), newSubmit())
 	root.AddCommand(newScratch())
 	AddGroup(root, "Typed effects", newAppend(), newCounter(), newContext(), newMessage(), newSearch())
-	AddGroup(root, "Rules and tenants", newPolicy(), newMergeFile(), newTenant())
+	AddGroup(root, "Rules and tenants", newPolicy(), newMergeFile(), newTenant(), newImage())
 	return root
 }
 

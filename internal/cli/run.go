@@ -44,6 +44,7 @@ func newSubmission(command *cobra.Command) *submission {
 	flags.BoolVar(&s.detach, "detach", false, "print the run's id once it is accepted, and return")
 	flags.StringArrayVarP(&s.spec.Env, "env", "e", nil, "set NAME=VALUE, or pass on NAME (repeatable)")
 	flags.StringArrayVar(&s.spec.Reserve, "reserve", nil, "reserve the paths that match this pattern before starting (repeatable)")
+	flags.StringVar(&s.spec.Image, "image", "", "the image to have as its sandbox's root (default: its tenant's)")
 	flags.Var((*byteSize)(&s.spec.MemoryBytes), "memory", "its memory (default and most: its tenant's)")
 	flags.Var((*byteSize)(&s.spec.ScratchBytes), "scratch", "its temporary files (default and most: its tenant's)")
 	flags.Uint32Var(&s.spec.MaxProcesses, "max-processes", 0, "its processes and threads (default and most: its tenant's)")

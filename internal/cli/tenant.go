@@ -87,6 +87,7 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.StringVar(&check, "required-check", "", "a shell command that must pass in each branch before it lands")
 	flags.StringArrayVar(&tenant.AllowHosts, "allow-host", nil, "a host that its runs may reach through the proxy (repeatable)")
 	flags.StringArrayVar(&tenant.Secrets, "secret", nil, "give its runs NAME=VALUE, or NAME from this environment, masked in output (repeatable)")
+	flags.StringVar(&tenant.Image, "image", "", "the image that its sandboxes have as their root, in place of --rootfs")
 	flags.StringVar(&tenant.Rootfs, "rootfs", "", "the absolute path of a folder on every worker, to use as the sandbox's root")
 	command.Flags().AddFlagSet(flags)
 	command.RunE = Connected(func(c Call) (err error) {

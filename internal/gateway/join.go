@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -61,15 +62,20 @@ func (g *gateway) Join(ctx context.Context, request *api.JoinRequest) (*api.Join
 // would go on accepting a revoked token. One that is down counts too, since it may come back.
 func (g *gateway) ChangeTrust(ctx context.Context, request *api.ChangeTrustRequest) (*api.Empty, error) {
 	who := callerOf(ctx)
-	if err := who.mustBeOperator("change the cluster's credentials"); err != nil {
+	if err := cmp.Or(who.mustBeOperator("change the cluster's credentials"), who.roster.checkUpgraded()); err != nil {
 		return nil, err
 	}
-	for _, n := range who.roster.config.Nodes {
+	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, "the cluster's trust"), &pb.Configure{Trust: request.Change})
+}
+
+// checkUpgraded fails while any node is of release 0.3.
+func (r *roster) checkUpgraded() error {
+	for _, n := range r.config.Nodes {
 		if !n.KnowsTrust {
-			return nil, failure(connect.CodeFailedPrecondition, "%s has an older version: upgrade or remove it first", n.Name)
+			return failure(connect.CodeFailedPrecondition, "%s has an older version: upgrade or remove it first", n.Name)
 		}
 	}
-	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, "the cluster's trust"), &pb.Configure{Trust: request.Change})
+	return nil
 }
 
 // dropDepartedWorkers keeps the pool of connections from growing as workers come and go.

@@ -144,17 +144,23 @@ func (g *gateway) acceptForQueue(tenant string, call *pb.Accept) (*pb.Response, 
 }
 
 func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64) (*pb.Commit, error)) error {
-	g := p.g
+	id, _ := runID("")
+	call := &pb.Accept{Run: "queue-" + id, Operators: !charged}
+	return p.g.keepBooks(tenant, "the queue", call, func(run *ownRun) (*pb.Submit, error) {
+		commit, err := prepare(run.fork)
+		return &pb.Submit{Commit: commit}, err
+	})
+}
+
+// keepBooks makes a commit of the cluster's own, under a new id. It saves what the subject names.
+func (g *gateway) keepBooks(tenant, subject string, call *pb.Accept, prepare func(*ownRun) (*pb.Submit, error)) error {
 	if !g.ownRuns.TryRLock() {
 		return unavailable("%s is stopping", g.node.Name)
 	}
 	defer g.ownRuns.RUnlock()
-	id, _ := runID("")
 	// Nobody has had the id, so it had no receipt at whatever index the gateway last heard of.
-	call := &pb.Accept{
-		Run: "queue-" + id, Summary: bookkeepingSummary, Operators: !charged,
-		TimeoutMs: uint32(bookkeepingLimit.Milliseconds()), AbsentAtIndex: g.link.Heard().Index,
-	}
+	call.AbsentAtIndex = g.link.Heard().Index
+	call.Summary, call.TimeoutMs = bookkeepingSummary, uint32(bookkeepingLimit.Milliseconds())
 	verdict, lease, err := g.acceptForQueue(tenant, call)
 	if err != nil {
 		return forQueue(err)
@@ -168,18 +174,19 @@ func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64
 		Incarnation: call.Incarnation,
 	}
 	run := &ownRun{gateway: g, tenant: tenant, attempt: attempt, lease: lease}
-	commit, err := prepare(verdict.Head)
+	run.fork, run.configEpoch = verdict.Head, verdict.ConfigEpoch
+	submit, err := prepare(run)
 	if err == nil {
-		commit.Fork = verdict.Head
-		receipt := &api.Receipt{Message: "Save the queue", Bookkeeping: true}
-		_, err = run.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{Commit: commit, Receipt: receipt}}})
+		submit.Commit.Fork = verdict.Head
+		submit.Receipt = &api.Receipt{Message: "Save " + subject, Bookkeeping: true}
+		_, err = run.call(&pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	}
 	if over, ok := errors.AsType[ended](err); ok && over.receipt.GetOutcome() == api.Committed {
 		return nil
 	}
 	receipt := &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonClosed, Bookkeeping: true}
 	_, _ = run.call(&pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: receipt}}}) // or its lease ends it
-	return cmp.Or(err, unavailable("another gateway has written to the queue"))
+	return cmp.Or(err, unavailable("another gateway has written to %s", subject))
 }
 
 func (p queuePorts) Find(ctx context.Context, tenant string, ids []string) ([]queue.Found, error) {

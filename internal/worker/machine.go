@@ -17,6 +17,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/egress"
+	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
@@ -57,6 +58,13 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
 	command.Layer, _ = c.Cache.(*buildcache.Layer)
+	if c.Image != "" {
+		release, err := m.useImage(ctx, c.Image, command)
+		if err != nil {
+			return lifecycle.Exit{}, cannotStart{err}
+		}
+		defer release()
+	}
 	if len(c.Tenant.AllowHosts) > 0 {
 		allowed, err := egress.New(c.Tenant.AllowHosts)
 		if err != nil {
@@ -85,8 +93,9 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}, err
 }
 
-func (m machine) NewCheckCache(tenant *api.Tenant, key string) (lifecycle.CheckCache, error) {
-	return m.runner.Caches().NewLayer(tenant.Name, tenant.CacheBytes, key)
+func (m machine) NewCheckCache(tenant *api.Tenant, imageName, key string) (lifecycle.CheckCache, error) {
+	named, _ := image.Find(m.link.Config().Images, imageName, tenant.Name) // the check will say if it is missing
+	return m.runner.Caches().NewLayer(tenant.Name, tenant.CacheBytes, key+named.GetDigest())
 }
 
 // cannotStart marks an error as lifecycle.ErrCannotStart, and keeps its words.

@@ -24,6 +24,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
+	"github.com/branchyard/branchyard/internal/worker/images"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
@@ -38,6 +39,8 @@ type worker struct {
 	searches  *searchclient.Client
 	runner    *sandbox.Runner
 	spills    spills
+	images    *images.Cache
+	stores    *storeclient.Client
 	admission *admission.Controller
 	queue     runQueue
 	sandboxes int
@@ -89,6 +92,11 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.sequencer = newSequencer(w.link)
 	files := storeclient.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))
 	files.FollowChanges()
+	w.stores = files
+	if w.images, err = images.Open(filepath.Join(n.Dir, "images"), w.hasRoomForImage); err != nil {
+		return fmt.Errorf("preparing images: %w", err)
+	}
+	defer w.images.Close()
 	w.searches = searchclient.New(files)
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
@@ -112,6 +120,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.link.Poke()
 	go w.follow(linked)
 	go w.shareMemory(linked)
+	go w.evictImages(linked)
 	go w.tickAdmission(linked)
 	go files.WatchReach(linked, w.cutOff.Store)
 

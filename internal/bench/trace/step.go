@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"strings"
 
+	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
@@ -41,7 +41,7 @@ var fields = map[script.Op][]string{
 }
 
 // searchable matches the texts of searches. None is as long as a line of filler.
-var searchable = regexp.MustCompile(`^[\w .-]{1,63}$`)
+var searchable = lazy.Regexp(`^[\w .-]{1,63}$`)
 
 // optional gives the value that each optional field has when it is left out.
 var optional = map[string]int64{"pad": 0, "min": math.MinInt64, "max": math.MaxInt64}
@@ -160,7 +160,7 @@ func checkStep(step *script.Step) error {
 	case script.Read, script.Add, script.Delete, script.EditLine, script.Append:
 		return limits.CheckPath(step.Path)
 	case script.List, script.Scan, script.Search:
-		if step.Op == script.Search && !searchable.MatchString(step.Text) {
+		if step.Op == script.Search && !searchable().MatchString(step.Text) {
 			return errors.New("a search's text has 1 to 63 letters, digits, spaces, dots, hyphens or underscores")
 		}
 		if step.Path != "" && step.Path != "." {

@@ -97,7 +97,7 @@ func (s *simulation) awaitTurn(ctx context.Context, ready func(wake func()) bool
 	return context.Cause(ctx)
 }
 
-func (runMachine) NewCheckCache(*api.Tenant, string) (lifecycle.CheckCache, error) {
+func (runMachine) NewCheckCache(*api.Tenant, string, string) (lifecycle.CheckCache, error) {
 	return nil, errNotSimulated
 }
 

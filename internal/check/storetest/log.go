@@ -132,6 +132,22 @@ func (l *Log) AddFile(path string, content []byte) Entry {
 	})
 }
 
+// AddImagePart appends an entry that stores a part of an image under a context key, in place of any other.
+func (l *Log) AddImagePart(key string, data []byte) Entry {
+	return l.add(func() {
+		l.serial++
+		id := fmt.Sprint(key, "/", l.serial)
+		for keys.ShardOfName(id, Shards) != keys.ShardOfName(key, Shards) {
+			id += "x"
+		}
+		next := l.next()
+		next.Context[key], _ = (&pb.StoredPart{Body: &pb.Body{Serial: l.serial}}).MarshalVT()
+		put := &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: next.Context[key]}
+		l.Versions = append(l.Versions, next)
+		l.endAs(id, l.serial, &pb.Commit{Fork: l.Head() - 1, Version: l.Head(), Mutations: []*pb.Mutation{put}}, data)
+	})
+}
+
 // AddEdits appends an entry in which each of count commits edits a file.
 func (l *Log) AddEdits(path string, count int) Entry {
 	return l.add(func() {
@@ -325,8 +341,11 @@ func (l *Log) commit(serial uint64, w Workspace, commit *pb.Commit) {
 }
 
 func (l *Log) end(serial uint64, commit *pb.Commit) {
-	id := fmt.Sprint("run-", serial)
-	l.Outputs[id] = l.bytes(300)
+	l.endAs(fmt.Sprint("run-", serial), serial, commit, l.bytes(300))
+}
+
+func (l *Log) endAs(id string, serial uint64, commit *pb.Commit, output []byte) {
+	l.Outputs[id] = output
 	end := &pb.End{
 		Serial: serial, Head: l.Head(), Commit: commit, Receipt: &api.Receipt{Id: id, Outcome: api.Aborted},
 		Output: l.body(serial, keys.ShardOfName(id, Shards), l.Outputs[id]),

@@ -3,6 +3,7 @@
 // A backup is a tar archive compressed with zstd, whose checksum covers all of it. Its first entry is
 // branchyard.json: the format, the version, the tenants and the policy. Then come files/PATH, and one
 // entry for each context value, counter and message, with its key in the extended header BRANCHYARD.key.
+// Images are described in the first entry, and their parts come last.
 package backup
 
 import (
@@ -41,8 +42,9 @@ type manifest struct {
 	Tenants []*api.Tenant `json:"tenants"`
 	Policy  string        `json:"policy"`
 	// Cluster is the one that was saved, and Origins are those that it was restored from.
-	Cluster string   `json:"cluster,omitempty"`
-	Origins []Origin `json:"origins,omitempty"`
+	Cluster string                 `json:"cluster,omitempty"`
+	Origins []Origin               `json:"origins,omitempty"`
+	Images  []*api.AddImageRequest `json:"images,omitempty"`
 }
 
 // Summary says what a backup holds.
@@ -85,6 +87,9 @@ func Write(
 	if err := w.putValues(ctx, cluster, notes); err != nil {
 		return Summary{}, err
 	}
+	if err := w.putImages(ctx, cluster, described.Images); err != nil {
+		return Summary{}, err
+	}
 	return w.Summary, errors.Join(w.err, w.archive.Close(), compressed.Close())
 }
 
@@ -103,6 +108,10 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	images, err := describeImages(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
 	for {
 		head, err := cluster.Head(ctx)
 		if err != nil {
@@ -117,7 +126,7 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 			for _, tenant := range tenants {
 				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
-			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins}, err
+			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images}, err
 		}
 	}
 }

@@ -49,7 +49,7 @@ func Open(path string) (*Backup, error) {
 			return io.EOF
 		case strings.HasPrefix(header.Name, filePrefix):
 			b.Files++
-		default:
+		case header.Name != imagePartName:
 			b.Values++
 		}
 		if room -= submoduleBytes(header); isSubmodule(header) && room >= 0 {
@@ -127,6 +127,9 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 		return err
 	}
 	if err := b.restoreValues(ctx, cluster); err != nil {
+		return err
+	}
+	if err := b.restoreImages(ctx, cluster); err != nil {
 		return err
 	}
 	if b.manifest.Policy != "" {

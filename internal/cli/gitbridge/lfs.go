@@ -6,17 +6,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/branchyard/branchyard/internal/base/lazy"
 )
 
 // Git LFS keeps a pointer in git, and the content in a folder of its own (github.com/git-lfs/git-lfs/blob/main/docs/spec.md).
 const maxPointer = 1024
 
-var pointerForm = regexp.MustCompile(`^\s*version \S+\r?\n(ext-.*\n)*oid sha256:[0-9a-f]{64}\r?\nsize \d+\s*$`)
+var pointerForm = lazy.Regexp(`^\s*version \S+\r?\n(ext-.*\n)*oid sha256:[0-9a-f]{64}\r?\nsize \d+\s*$`)
 
-func isPointer(content []byte) bool { return len(content) < maxPointer && pointerForm.Match(content) }
+func isPointer(content []byte) bool { return len(content) < maxPointer && pointerForm().Match(content) }
 
 func pointerTo(content []byte) []byte {
 	sum := sha256.Sum256(content)

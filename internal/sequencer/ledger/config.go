@@ -35,7 +35,7 @@ func shallowCopy(c *pb.Config) *pb.Config {
 	return &pb.Config{
 		Epoch: c.Epoch, Nodes: c.Nodes, Shards: c.Shards, Tenants: c.Tenants,
 		Policy: c.Policy, PolicyVersion: c.PolicyVersion, KeepVersions: c.KeepVersions,
-		Trust: c.Trust, JoinKeys: c.JoinKeys,
+		Trust: c.Trust, JoinKeys: c.JoinKeys, Images: c.Images,
 	}
 }
 
@@ -73,6 +73,9 @@ func (s *State) applyReconfigured(change *pb.Reconfigured) {
 	}
 	if change.SetTenant != nil {
 		config.Tenants = withNamed(config.Tenants, change.SetTenant)
+	}
+	if change.SetImage != nil {
+		config.Images = withImage(config.Images, change.SetImage)
 	}
 	if change.KeepVersions != nil {
 		config.KeepVersions = *change.KeepVersions

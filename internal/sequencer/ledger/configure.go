@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/sequencer/placement"
+	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -32,6 +33,8 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 		err = l.nodes.drain(change.DrainNode)
 	case change.RemoveNode != "":
 		err = l.nodes.removeNode(change.RemoveNode)
+	case change.SetImage != nil:
+		err = l.setImage(change.SetImage)
 	case change.Trust != nil:
 		err = l.changeTrust(change.Trust)
 	case change.KeepVersions != nil && *change.KeepVersions != l.state.config.KeepVersions:
@@ -63,6 +66,9 @@ func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
 		return fmt.Errorf("%q cannot name a tenant: use 1 to %d bytes of text with no slash or space", name, limits.NameLength)
 	case current == nil && len(l.state.tenants) >= maxTenants:
 		return fmt.Errorf("a cluster may have at most %d tenants", maxTenants)
+	}
+	if _, err := image.Find(l.state.config.Images, next.Image, next.Name); next.Image != "" && err != nil {
+		return err
 	}
 	if scanned != nil {
 		if err := l.addShadows(next, *scanned); err != nil {

@@ -119,6 +119,9 @@ func (c *Collection) stepReceipts() (done bool, err error) {
 		if err := end.UnmarshalVTUnsafe(value); err != nil || end.Head >= c.expired || end.Output == nil && end.KeptChanges == nil {
 			return true, err
 		}
+		if pinned, err := r.isPinned(s, end); pinned || err != nil {
+			return true, err
+		}
 		for _, body := range []*pb.Body{end.Output, end.KeptChanges} {
 			piecesOf(s.number, body, func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
 		}

@@ -72,6 +72,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	command := &Command{
 		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Cache: s.cache, Socket: socket{s.branch, s},
 		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true), Limits: access.SandboxLimits(s.tenant, s.asked()),
+		Image: s.image(),
 		Env: slices.Concat(env, s.tenant.Secrets, []string{
 			agent.RunVariable + "=" + s.spec.Id,
 			agent.TenantVariable + "=" + s.spec.Tenant,

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,9 @@ func (s *session) asked() *api.RunSpec {
 	return s.spec
 }
 
+// image names the root of a command's sandbox, or is empty.
+func (s *session) image() string { return cmp.Or(s.asked().GetImage(), s.tenant.Image) }
+
 // land takes the agent's finished work through the checks to a commit. Its result is as submit's, and a conflict is the agent's.
 func (s *session) land(staged func()) error {
 	for {
@@ -102,7 +106,7 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 	c.watch.start(c)
 	defer c.watch.end()
 	var err error
-	if c.cache, err = s.machine.NewCheckCache(s.tenant, checks[0].cacheKey(s.tenant)); err != nil {
+	if c.cache, err = s.machine.NewCheckCache(s.tenant, c.image(), checks[0].cacheKey(s.tenant)); err != nil {
 		return err
 	}
 	defer func() { c.cache.Close(s.landed()) }()

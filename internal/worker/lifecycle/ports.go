@@ -95,7 +95,7 @@ type Machine interface {
 	// Ending ctx kills it.
 	Run(ctx context.Context, command *Command) (Exit, error)
 	// NewCheckCache returns a build cache for a check. It holds what a landed check with the same key left.
-	NewCheckCache(tenant *api.Tenant, key string) (CheckCache, error)
+	NewCheckCache(tenant *api.Tenant, image, key string) (CheckCache, error)
 	// ScriptClock passes time for an inline script.
 	ScriptClock(ctx context.Context) script.Clock
 	// NewSpill returns an empty temporary file.
@@ -113,6 +113,8 @@ type Command struct {
 	Stdout, Stderr io.Writer
 	Tenant         *api.Tenant
 	Limits         limits.Sandbox
+	// Image names the sandbox's root, or is empty.
+	Image string
 	// Mount is nil if the program needs only the socket.
 	Mount  *branch.Branch
 	Socket Socket

@@ -44,7 +44,10 @@ type Command struct {
 	Weight uint32
 	// Rootfs is a folder on the host to take the system folders from. Empty means the host's own.
 	Rootfs string
-	Limits Limits
+	// IsImage says that Rootfs is an image, whose variables are ImageEnv. None of it is hidden.
+	IsImage  bool
+	ImageEnv []string
+	Limits   Limits
 	// CacheBytes bounds the build cache. Zero means the default.
 	CacheBytes uint64
 	// Layer, if set, is mounted in place of the cache that the tenant's agents share.

@@ -61,7 +61,7 @@ var javaProxyOptions = "-Dhttps.proxyHost=" + strings.Replace(confine.ProxyAddre
 
 // environment returns the program's variables, each name once with its last value.
 func environment(command *Command) []string {
-	lists := [][]string{defaultEnvironment, goCacheEnvironment(command), nil, command.Env}
+	lists := [][]string{defaultEnvironment, imageEnvironment(command.ImageEnv), nil, goCacheEnvironment(command), command.Env}
 	if command.Proxy != nil {
 		lists[2] = proxyEnvironment
 	}

@@ -21,9 +21,9 @@ import (
 
 // shape is everything about a command that is fixed when its sandbox is made.
 type shape struct {
-	tenant, rootfs string
-	limits         Limits
-	mount, proxy   bool
+	tenant, rootfs, imagePath string
+	limits                    Limits
+	mount, proxy, isImage     bool
 	// layer is set for a sandbox that serves one check.
 	layer *buildcache.Layer
 }
@@ -31,7 +31,8 @@ type shape struct {
 func shapeOf(command *Command) shape {
 	return shape{
 		tenant: command.Tenant, rootfs: command.Rootfs, mount: command.Branch != nil, proxy: command.Proxy != nil,
-		layer: command.Layer, limits: command.Limits.OrDefaults(),
+		layer: command.Layer, isImage: command.IsImage, imagePath: imagePath(command.ImageEnv),
+		limits: command.Limits.OrDefaults(),
 	}
 }
 
@@ -79,6 +80,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	}
 	var err error
 	if shape.rootfs != "" {
+		setup.IsImage, setup.SearchPath = shape.isImage, shape.imagePath
 		if setup.Rootfs, err = r.resolveRootfs(shape.rootfs); err != nil {
 			return nil, fmt.Errorf("the tenant's root file system: %w", err)
 		}

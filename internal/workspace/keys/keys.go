@@ -19,6 +19,9 @@ type Key = uint64
 // QueuePrefix begins the context keys that hold the durable queue. No listing shows them, so they change no ContextRange.
 const QueuePrefix = "private/(branchyard)/queue/"
 
+// ImagePrefix likewise begins those that hold images.
+const ImagePrefix = "private/(branchyard)/image/"
+
 // hash mixes in the kind afterwards, so that naming a key allocates nothing.
 func hash(kind uint64, name string) Key { return xxhash.Sum64String(name) + kind*0x9e3779b97f4a7c15 }
 
@@ -102,7 +105,7 @@ func Changed(m *pb.Mutation, yield func(key Key, blind bool)) {
 		yield(Names(Parent(m.Key)), true)
 	case pb.Mutation_PUT_CONTEXT, pb.Mutation_DELETE_CONTEXT:
 		yield(Context(m.Key), true)
-		if !strings.HasPrefix(m.Key, QueuePrefix) {
+		if !strings.HasPrefix(m.Key, QueuePrefix) && !strings.HasPrefix(m.Key, ImagePrefix) {
 			ancestors(m.Key, func(dir string) Key { return hash(8, dir) }, yield)
 		}
 	case pb.Mutation_ADD_COUNTER:

@@ -41,7 +41,9 @@ type Config struct {
 	OmittedWorkers uint32 `protobuf:"varint,8,opt,name=omitted_workers,json=omittedWorkers,proto3" json:"omitted_workers,omitempty"`
 	Trust          *Trust `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
 	// Only gateways are told about these.
-	JoinKeys      []*api.JoinKey `protobuf:"bytes,31,rep,name=join_keys,json=joinKeys,proto3" json:"join_keys,omitempty"`
+	JoinKeys []*api.JoinKey `protobuf:"bytes,31,rep,name=join_keys,json=joinKeys,proto3" json:"join_keys,omitempty"`
+	// Sorted by name.
+	Images        []*api.Image `protobuf:"bytes,120,rep,name=images,proto3" json:"images,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *Config) GetTrust() *Trust {
 func (x *Config) GetJoinKeys() []*api.JoinKey {
 	if x != nil {
 		return x.JoinKeys
+	}
+	return nil
+}
+
+func (x *Config) GetImages() []*api.Image {
+	if x != nil {
+		return x.Images
 	}
 	return nil
 }
@@ -525,7 +534,7 @@ var File_branchyard_cluster_config_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xa5\x03\n" +
+	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x19branchyard/v1/image.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xd3\x03\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.branchyard.cluster.NodeR\x05nodes\x121\n" +
@@ -536,7 +545,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12'\n" +
 	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\x12/\n" +
 	"\x05trust\x18\x1e \x01(\v2\x19.branchyard.cluster.TrustR\x05trust\x123\n" +
-	"\tjoin_keys\x18\x1f \x03(\v2\x16.branchyard.v1.JoinKeyR\bjoinKeys\"\x9e\x01\n" +
+	"\tjoin_keys\x18\x1f \x03(\v2\x16.branchyard.v1.JoinKeyR\bjoinKeys\x12,\n" +
+	"\x06images\x18x \x03(\v2\x14.branchyard.v1.ImageR\x06images\"\x9e\x01\n" +
 	"\x05Trust\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aremoved\x18\x02 \x03(\tR\aremoved\x12+\n" +
@@ -592,6 +602,7 @@ var file_branchyard_cluster_config_proto_goTypes = []any{
 	(*Handshake)(nil),   // 4: branchyard.cluster.Handshake
 	(*api.Tenant)(nil),  // 5: branchyard.v1.Tenant
 	(*api.JoinKey)(nil), // 6: branchyard.v1.JoinKey
+	(*api.Image)(nil),   // 7: branchyard.v1.Image
 }
 var file_branchyard_cluster_config_proto_depIdxs = []int32{
 	2, // 0: branchyard.cluster.Config.nodes:type_name -> branchyard.cluster.Node
@@ -599,11 +610,12 @@ var file_branchyard_cluster_config_proto_depIdxs = []int32{
 	5, // 2: branchyard.cluster.Config.tenants:type_name -> branchyard.v1.Tenant
 	1, // 3: branchyard.cluster.Config.trust:type_name -> branchyard.cluster.Trust
 	6, // 4: branchyard.cluster.Config.join_keys:type_name -> branchyard.v1.JoinKey
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: branchyard.cluster.Config.images:type_name -> branchyard.v1.Image
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_config_proto_init() }

@@ -1170,7 +1170,9 @@ type Reconfigured struct {
 	KeepVersions *uint64          `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
 	Trust        *api.TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
 	// As remove_node, but the node may register again.
-	ForgetNode    string `protobuf:"bytes,31,opt,name=forget_node,json=forgetNode,proto3" json:"forget_node,omitempty"`
+	ForgetNode string `protobuf:"bytes,31,opt,name=forget_node,json=forgetNode,proto3" json:"forget_node,omitempty"`
+	// One with no digest takes the name away.
+	SetImage      *api.Image `protobuf:"bytes,120,opt,name=set_image,json=setImage,proto3" json:"set_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1254,13 @@ func (x *Reconfigured) GetForgetNode() string {
 		return x.ForgetNode
 	}
 	return ""
+}
+
+func (x *Reconfigured) GetSetImage() *api.Image {
+	if x != nil {
+		return x.SetImage
+	}
+	return nil
 }
 
 // Fenced says that a call with a Fence was decided. It has hashes of the fence's texts.
@@ -1789,7 +1798,7 @@ var File_branchyard_cluster_log_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\x99\x01\n" +
+	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\x99\x01\n" +
 	"\x05Batch\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.branchyard.cluster.RecordR\arecords\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12,\n" +
@@ -1884,7 +1893,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"oldest_pin\x18Z \x01(\x04R\toldestPin\"2\n" +
 	"\bKeptFork\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xdc\x02\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\x8f\x03\n" +
 	"\fReconfigured\x123\n" +
 	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
@@ -1895,7 +1904,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
 	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x12\x1f\n" +
 	"\vforget_node\x18\x1f \x01(\tR\n" +
-	"forgetNodeB\x10\n" +
+	"forgetNode\x121\n" +
+	"\tset_image\x18x \x01(\v2\x14.branchyard.v1.ImageR\bsetImageB\x10\n" +
 	"\x0e_keep_versions\"H\n" +
 	"\x06Fenced\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +
@@ -1986,7 +1996,8 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Shard)(nil),                       // 22: branchyard.cluster.Shard
 	(*api.Tenant)(nil),                  // 23: branchyard.v1.Tenant
 	(*api.TrustChange)(nil),             // 24: branchyard.v1.TrustChange
-	(*Config)(nil),                      // 25: branchyard.cluster.Config
+	(*api.Image)(nil),                   // 25: branchyard.v1.Image
+	(*Config)(nil),                      // 26: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
@@ -2010,22 +2021,23 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	22, // 18: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
 	23, // 19: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
 	24, // 20: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
-	9,  // 21: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	25, // 22: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	16, // 23: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	12, // 24: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	2,  // 25: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 26: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	20, // 27: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 28: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 29: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	15, // 30: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	17, // 31: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 21: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
+	9,  // 22: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	26, // 23: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	16, // 24: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	12, // 25: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	2,  // 26: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 27: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	20, // 28: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 29: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 30: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	15, // 31: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	17, // 32: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }

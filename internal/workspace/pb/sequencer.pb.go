@@ -2990,8 +2990,10 @@ type Configure struct {
 	// For a new tenant: the version as of which its shadowed_for is complete.
 	MailboxesScanned *uint64          `protobuf:"varint,6,opt,name=mailboxes_scanned,json=mailboxesScanned,proto3,oneof" json:"mailboxes_scanned,omitempty"`
 	Trust            *api.TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// One with no digest takes the name away.
+	SetImage      *api.Image `protobuf:"bytes,120,opt,name=set_image,json=setImage,proto3" json:"set_image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -3073,11 +3075,18 @@ func (x *Configure) GetTrust() *api.TrustChange {
 	return nil
 }
 
+func (x *Configure) GetSetImage() *api.Image {
+	if x != nil {
+		return x.SetImage
+	}
+	return nil
+}
+
 var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xbc\b\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xbc\b\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
@@ -3339,7 +3348,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\freservations\x18\x02 \x01(\bR\freservations\x12\x12\n" +
 	"\x04runs\x18\x03 \x01(\rR\x04runs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x19\n" +
-	"\buse_only\x18\x05 \x01(\bR\auseOnly\"\xf7\x02\n" +
+	"\buse_only\x18\x05 \x01(\bR\auseOnly\"\xaa\x03\n" +
 	"\tConfigure\x12>\n" +
 	"\x0fprevious_tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x0epreviousTenant\x124\n" +
 	"\n" +
@@ -3350,7 +3359,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"removeNode\x12(\n" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
 	"\x11mailboxes_scanned\x18\x06 \x01(\x04H\x01R\x10mailboxesScanned\x88\x01\x01\x120\n" +
-	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trustB\x10\n" +
+	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x121\n" +
+	"\tset_image\x18x \x01(\v2\x14.branchyard.v1.ImageR\bsetImageB\x10\n" +
 	"\x0e_keep_versionsB\x14\n" +
 	"\x12_mailboxes_scannedB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
@@ -3415,6 +3425,7 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Node)(nil),            // 43: branchyard.cluster.Node
 	(*api.Tenant)(nil),      // 44: branchyard.v1.Tenant
 	(*api.TrustChange)(nil), // 45: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 46: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -3473,11 +3484,12 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	44, // 53: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
 	44, // 54: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
 	45, // 55: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	46, // 56: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }

@@ -1026,6 +1026,13 @@ func (m *Configure) CloneVT() *Configure {
 			r.Trust = proto.Clone(rhs).(*api.TrustChange)
 		}
 	}
+	if rhs := m.SetImage; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Image }); ok {
+			r.SetImage = vtpb.CloneVT()
+		} else {
+			r.SetImage = proto.Clone(rhs).(*api.Image)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2792,6 +2799,13 @@ func (this *Configure) EqualVT(that *Configure) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Trust, that.Trust) {
+		return false
+	}
+	if equal, ok := interface{}(this.SetImage).(interface{ EqualVT(*api.Image) bool }); ok {
+		if !equal.EqualVT(that.SetImage) {
+			return false
+		}
+	} else if !proto.Equal(this.SetImage, that.SetImage) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5717,6 +5731,30 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SetImage != nil {
+		if vtmsg, ok := interface{}(m.SetImage).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SetImage)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Trust != nil {
 		if vtmsg, ok := interface{}(m.Trust).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -7055,6 +7093,16 @@ func (m *Configure) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.Trust)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SetImage != nil {
+		if size, ok := interface{}(m.SetImage).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SetImage)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -14026,6 +14074,50 @@ func (m *Configure) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trust); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetImage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SetImage == nil {
+				m.SetImage = &api.Image{}
+			}
+			if unmarshal, ok := interface{}(m.SetImage).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SetImage); err != nil {
 					return err
 				}
 			}
@@ -21164,6 +21256,50 @@ func (m *Configure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trust); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetImage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SetImage == nil {
+				m.SetImage = &api.Image{}
+			}
+			if unmarshal, ok := interface{}(m.SetImage).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SetImage); err != nil {
 					return err
 				}
 			}

@@ -15,6 +15,10 @@ import (
 type Setup struct {
 	// Rootfs replaces the host's system folders, if it is not empty.
 	Rootfs string
+	// IsImage says that Rootfs holds none of the host's settings.
+	IsImage bool
+	// SearchPath is where an image keeps its programs, as in PATH.
+	SearchPath string
 	// Cache takes the writes to /cache. If CacheLower is not empty, it is the upper layer of an overlay.
 	Cache, CacheLower, CacheWork string
 	// Temporary has the folders for TemporaryFolders, or nothing if those are to be in memory.

@@ -61,8 +61,14 @@ func buildRoot(setup *Setup, binary string) error {
 	if err := os.Remove(host); err != nil {
 		return err
 	}
+	if err := dropUselessGit(setup); err != nil {
+		return err
+	}
 	if err := mount("", "/", "", unix.MS_REMOUNT|unix.MS_RDONLY|inert, ""); err != nil {
 		return err
+	}
+	if setup.IsImage {
+		return nil
 	}
 	return hideSettings()
 }

@@ -51,6 +51,18 @@ func addTools() error {
 	})
 }
 
+// dropUselessGit removes the stand-in from an image that has no git, so that tools which look for one do without it.
+func dropUselessGit(setup *Setup) error {
+	holdsGit := func(folder string) bool {
+		_, err := os.Stat(folder + "/git")
+		return err == nil
+	}
+	if !setup.IsImage || slices.ContainsFunc(strings.Split(setup.SearchPath+":/usr/bin:/bin", ":"), holdsGit) {
+		return nil
+	}
+	return os.Remove(BinaryDir + "/git")
+}
+
 // RealProgram finds the first program of some name on the PATH that is not this binary.
 // It passes over any that comes before the stand-in, since that may be a wrapper which called it.
 func RealProgram(name string) (string, error) {

@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// isPinned reports whether a run's output is a part of an image, which outlasts the horizon. Such a run's id lies just
+// under a context key of the same shard, which its own commit set. Once that names another run, it never names this one.
+func (r *Replica) isPinned(s *shard, end *pb.End) (bool, error) {
+	key := keys.Parent(end.Receipt.GetId())
+	if !strings.HasPrefix(key, keys.ImagePrefix) || keys.ShardOfName(key, len(r.shards)) != int(s.number) {
+		return false, nil
+	}
+	reply, err := r.Lookup(&pb.LookupRequest{
+		Space: pb.Space_CONTEXT, Version: s.at.Load().version, Names: []string{strings.Clone(key)}, Content: true,
+	})
+	if err != nil {
+		return false, err
+	}
+	entry, part := &pb.Entry{}, &pb.StoredPart{}
+	if err := entry.UnmarshalVT(reply.Entries[0]); err != nil {
+		return false, err
+	}
+	// Anyone can choose an id under a key that holds something else.
+	return part.UnmarshalVT(entry.Content) == nil && part.Body.GetSerial() == end.Serial, nil
+}

@@ -1,0 +1,38 @@
+package sandbox
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// droppedFromImages are the variables that describe the sandbox, or name folders that tools must be able to write to.
+var droppedFromImages = []string{
+	"HOME", "PWD", "USER", "TMPDIR", "XDG_CACHE_HOME", "GOMODCACHE", "GOPATH", "CARGO_HOME", "CLAUDE_ENV_FILE",
+}
+
+// imagePath returns the folders other than /usr/bin and /bin in which an image may have programs.
+func imagePath(pairs []string) string {
+	for _, pair := range slices.Backward(pairs) {
+		if folders, found := strings.CutPrefix(pair, "PATH="); found {
+			return folders
+		}
+	}
+	return "/usr/local/bin"
+}
+
+// imageEnvironment returns what an image's variables change in the default environment.
+func imageEnvironment(pairs []string) (env []string) {
+	for _, pair := range pairs {
+		switch name, value, _ := strings.Cut(pair, "="); {
+		case name == "PATH":
+			env = append(env, "PATH="+confine.BinaryDir+":"+value)
+		case name == "PYTHONPATH":
+			env = append(env, "PYTHONPATH="+confine.PythonDir+":"+value)
+		case !slices.Contains(droppedFromImages, name) && !strings.HasPrefix(name, "BRANCHYARD_"):
+			env = append(env, pair)
+		}
+	}
+	return env
+}
