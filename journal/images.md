@@ -37,7 +37,13 @@ It adds 2.7 MB to the binary. Bytes that initialisers allocate before each job s
 Of that, 42 kB was a faster gzip that we had imported ourselves, and is gone. 92 kB and 0.24 ms are the regular expressions of `go-digest`.
 The stand-ins waited for those only because they imported `runtime/debug`, and now start before them. Other commands pay, and two expressions of our own were made lazy in exchange, the larger of which cost 0.28 ms.
 
-STARTS
+Median CPU and page faults of 300 alternating starts on a busy machine. The second build also had a few minutes of other changes, and the first already started the stand-ins earlier.
+
+| | without images | with them |
+| --- | --- | --- |
+| a scripted agent | 7.48 ms, 494 | 7.45 ms, 500 |
+| the supervisor | 12.37 ms, 717 | 12.61 ms, 735 |
+| `--version` | 15.63 ms, 1,240 | 15.81 ms, 1,256 |
 
 ## Real projects
 
@@ -52,5 +58,6 @@ One worker on four shared cores, with default limits and empty caches. Each inst
 | Commons CLI, with a reduced POM | the image | 163 files from a mirror on loopback, through the proxy | 26 s |
 
 Adding that image of 1.3 GB took 20 s and stored 475 MiB. The first run took 5.3 s, and the second 22 ms. `true` used a median of 1.64 to 1.77 ms with it and 1.70 to 1.87 ms without, in three series of 100.
+Under `retain 5` the image still unpacked six minutes later. Removing it then took the store from 486 to 11 MB.
 
 Two other Node projects did not pass. One has a dependency on a git host that could not be reached, and one test of the other expects the wording of another version of Node.
