@@ -65,8 +65,8 @@ func environment(command *Command) []string {
 	if command.Proxy != nil {
 		lists[2] = proxyEnvironment
 	}
-	var pairs []string
-	positions := map[string]int{}
+	const usualCount = 32
+	pairs, positions := make([]string, 0, usualCount), make(map[string]int, usualCount)
 	for _, list := range lists {
 		for _, pair := range list {
 			name, _, _ := strings.Cut(pair, "=")

@@ -91,7 +91,7 @@ func (s *sandbox) await(ctx context.Context) (result Result, err error) {
 			s.exited, _, err = s.control.Receive(0)
 		}
 	}
-	result = Result{ExitCode: s.exited.Status.ExitStatus(), CPU: max(s.exited.CPU, s.groupCPU()), Killed: !spare()}
+	result = Result{ExitCode: s.exited.Status.ExitStatus(), CPU: max(s.exited.CPU, s.finishCPU()), Killed: !spare()}
 	if s.exited.Status.Signaled() {
 		result.ExitCode = 128 + int(s.exited.Status.Signal())
 	}

@@ -121,7 +121,8 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
 	}
 
-	if s.cpuBefore = s.group.Used(); command.Started != nil {
+	s.startCPU()
+	if command.Started != nil {
 		command.Started(s.group)
 	}
 	if command.Metered != nil {

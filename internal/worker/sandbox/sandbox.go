@@ -57,6 +57,8 @@ type sandbox struct {
 	// cache is the folder that it has mounted, and cpuBefore what its group had used when the command began.
 	cache     os.FileInfo
 	cpuBefore time.Duration
+	// cpuAtExit is what it had used when the last one ended, or zero.
+	cpuAtExit time.Duration
 	// temporary is nil if all of its scratch space is in memory.
 	temporary *tempdisk.Folders
 	// usedTemporary is set unless those are known to be like new.

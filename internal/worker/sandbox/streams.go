@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -79,8 +81,9 @@ func (s *streams) addPipe(localEnd int) (int, error) {
 		return 0, err
 	}
 	s.remote = append(s.remote, ends[1-localEnd])
+	_, err := unix.FcntlInt(uintptr(ends[localEnd]), unix.F_SETFL, unix.O_NONBLOCK)
 	// A program that opens /dev/stdout needs the pipe's permission, and it may not be the pipe's owner.
-	err := errors.Join(syscall.SetNonblock(ends[localEnd], true), syscall.Fchmod(ends[localEnd], 0o666))
+	err = errors.Join(err, syscall.Fchmod(ends[localEnd], 0o666))
 	if err != nil {
 		confine.CloseAll(ends[localEnd])
 	}

@@ -15,6 +15,20 @@ const clockTick = 10 * time.Millisecond
 // groupCPU returns the command's CPU time as its cgroup has counted it, or zero. Only that includes children that nobody waited for.
 func (s *sandbox) groupCPU() time.Duration { return max(s.group.Used()-s.cpuBefore, 0) }
 
+// startCPU begins a command's count. It goes on from the last one's end, unless init has made scratch space since.
+func (s *sandbox) startCPU() {
+	s.cpuBefore = s.cpuAtExit
+	if s.cpuAtExit == 0 || s.exited.UsedScratch {
+		s.cpuBefore = s.group.Used()
+	}
+}
+
+// finishCPU is groupCPU for a command that has ended.
+func (s *sandbox) finishCPU() time.Duration {
+	s.cpuAtExit = s.group.Used()
+	return max(s.cpuAtExit-s.cpuBefore, 0)
+}
+
 // cpuSoFar returns the CPU time of the command. Without cgroups, that is of its live processes and of those that they have waited for.
 func (s *sandbox) cpuSoFar() (used time.Duration) {
 	if used = s.groupCPU(); used > 0 {
