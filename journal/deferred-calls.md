@@ -26,6 +26,10 @@ Crowded cores batch by themselves, so compare only within a group.
 | neither | 655 | 1,076 | 7.2 | 19.3 | 6.7 |
 | up to 10 ms, only for calls that begin or end an attempt | 655 | 690 | 4.0 | 11.0 | 10.5 |
 
+On [a machine of its own](what-a-sandboxed-run-pays-for.md#tried-and-not-kept), at 700 runs a second, the sequencers took 1.4 to 1.7 ms against 0.3's 2.7 to 2.9.
+
+Short runs lost nothing. `commit-path` landed 120 a second against 122 with one agent, and 406 against 395 with eight. The median of 60 single runs on an idle cluster was 30 ms against 32.
+
 ## Wrong guesses
 
 - That only the calls which begin and end attempts make entries. With 20 ms for those, the leader still logged about 140 entries a second, and not 50. It also got 45 reservations and 74 checks a second.

@@ -31,6 +31,8 @@ The same logic takes about three times as long beside process agents as with inl
 | **Sandboxes' sockets get different inode numbers.** The kernel hashes sockets by that number for the whole machine, and every tmpfs gave the same. So each `connect` searched one list of all sandboxes | with about 2,600 sandboxes on the machine, from 190 to 35 samples of 31,000: 0.1 ms a run. The old cost grew with each sandbox |
 | **A Go agent waits in `ppoll`.** In `read`, it was also woken when the worker took its request | the worker's switches fell from 73 to 65 and from 72 to 66, and its CPU by 5% and 2%. The agent's did not change |
 | **The budget for measuring scratch folders is the worker's,** not each tenant's. Forty tenants took 11% of a worker at 40 runs a second | from 156 to 87 samples, in a trial short enough to include many first measurements |
+| **A command that has not run is not searched again** for open files with no name | that search had 48% of the workers' CPU beside 4,000 sleepers |
+| **A command's CPU count starts from the last one's end,** and a pipe takes one call less | six system calls an attempt. By the profile that is 1 to 2% of the worker, which no trial could show |
 | **`bench --agent-program`,** a 3 MB agent in place of the 67 MB binary. Only the benchmark gains | the agents' CPU fell from 12.1 to 11.2 ms, and from 11.6 to 10.4 |
 
 ## Tried, and not kept
@@ -45,6 +47,44 @@ The same logic takes about three times as long beside process agents as with inl
 | the nodes' code in huge pages | | none | |
 | `GOGC=400` | | 3% of the worker | within the noise |
 | the agent slows Go's monitor thread | 1d5badf | none | signalling the threads costs what it saves |
+
+The beat and the timer slack were tried again on a machine of their own, at 700 runs a second, three times each in turn. Its host was noisy, so the agents' CPU is given as a yardstick.
+
+| µs a run | agents | sequencers | stores | workers |
+| --- | --- | --- | --- | --- |
+| 0.3 | 11,923; 9,348; 9,974 | 2,868; 2,676; 2,810 | 2,118; 1,601; 1,728 | 8,406; 5,479; 6,263 |
+| 3cd7d3a, which defers calls to the leader | 11,332; 10,814; 10,137 | 1,614; 1,741; 1,423 | 1,741; 1,770; 1,471 | 7,221; 7,644; 7,161 |
+| with a beat of 8 ms | 10,154; 9,587; 10,381 | 1,728; 1,555; 1,719 | 1,581; 1,475; 1,443 | 6,930; 6,904; 7,342 |
+| with 2 ms of timer slack | 9,506; 10,098; 7,958 | 1,363; 1,442; 1,110 | 1,685; 1,650; 1,481 | 6,491; 6,716; 5,400 |
+
+## Against 0.3
+
+These pairs had all but the last change to the sandbox, and the large agent. Only 0.3 was built with profile guidance.
+
+| agents, and runs a second | the four roles, µs | ratio | all of the cluster's processes | ratio |
+| --- | --- | --- | --- | --- |
+| `process`, 110 | 8,786 / 10,538; 8,762 / 10,162 | 0.83, 0.86 | 18,765 / 21,028; 18,377 / 20,364 | 0.89, 0.90 |
+| `mount`, 96 | 13,271 / 15,190 | 0.87 | 26,319 / 28,244 | 0.93 |
+
+Both sides began with a backlog, while their sandboxes were made. Added wait p50 was 1,088 and 2,500 ms with `process` agents, against 184 and 974 for 0.3. The cause was not found.
+
+## The commit path
+
+Three times PostgreSQL needs over a third less CPU. Pairs of `commit-path --scale 0.15 --concurrency 384` ran at once. PostgreSQL was not run again.
+
+| | commits/s | the four roles, µs |
+| --- | --- | --- |
+| rests between batches three times as long (1e207c5), against the usual | 2,713 / 2,793 | 1,082 / 1,118 |
+| `GOGC=400`, against the usual | 2,588 / 2,600 | 1,211 / 1,179 |
+| this version without profile guidance, against 0.3 with it | 2,717 / 2,880; 2,867 / 3,070 | 1,285 / 1,192; 1,168 / 1,104 |
+
+Writing the log into zeroed space was timed only as a loop of writes and syncs: 202 µs of CPU against 295 for appending, and 218 with direct writes. That would be under 1% of a run.
+
+## What is left
+
+- One poller of the worker's own for sandboxes' pipes and sockets. Go's also wakes the worker each time that an agent reads a reply, and takes four goroutines for a command. From the profile, it would save under a tenth.
+- Reading each tenant's CPU time 20 times a second takes 4% of a worker at 40 runs a second.
+- Compaction took a fifth of the stores' CPU in one window at 570 runs a second. They flush every 5 s, however little they hold. Rarer flushes would lengthen a restart.
 
 ## Wrong guesses
 
