@@ -118,4 +118,5 @@ func TestGitInARunStagesAndCommitsAsGitDoes(t *testing.T) {
 		t.Errorf("with -m, the run's message is %q", got)
 	}
 	contains(t, c.exits(1, "run", "--", "sh", "-c", "echo > y.log; git add -f y.log").stderr, "never lands")
+	contains(t, c.exits(1, "run", "--", "git", "rm", "--cached", "a").stderr, "not only the index")
 }

@@ -1,5 +1,7 @@
 # A check starts as CI does
 
+The shim that parsed revisions has since given way to [the real git](the-real-git-on-a-lazy-repository.md).
+
 **The problem.** A check saw the run's change as uncommitted work, and `origin/main` was another name for `HEAD`. So a gate on
 `git diff --name-only origin/main...HEAD` tested nothing and let a script land that did not parse. A gate that regenerates files and
 ends with `git diff --exit-code` failed every run. Both were found by trying gates from other projects' bug reports.

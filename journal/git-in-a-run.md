@@ -1,5 +1,7 @@
 # Git inside a run
 
+Superseded by [the real git on a lazy repository](the-real-git-on-a-lazy-repository.md).
+
 **Problem.** Coding agents run `git status` and `git diff` all the time. Real git on the mount stats every file. Each stat is a
 read, so the run would conflict with every commit, and on a large tree it would pass its read quota.
 

@@ -51,13 +51,13 @@ func addTools() error {
 	})
 }
 
-// dropUselessGit removes the stand-in from an image that has no git, so that tools which look for one do without it.
+// dropUselessGit removes the stand-in from a root that has no git, so that tools which look for one do without it.
 func dropUselessGit(setup *Setup) error {
 	holdsGit := func(folder string) bool {
 		_, err := os.Stat(folder + "/git")
 		return err == nil
 	}
-	if !setup.IsImage || slices.ContainsFunc(strings.Split(setup.SearchPath+":/usr/bin:/bin", ":"), holdsGit) {
+	if slices.ContainsFunc(strings.Split(setup.SearchPath+":/usr/local/bin:/usr/bin:/bin", ":"), holdsGit) {
 		return nil
 	}
 	return os.Remove(BinaryDir + "/git")

@@ -21,7 +21,7 @@ import (
 // execute has the worker make the repository ready, and runs git.
 func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error {
 	if c.refusal != "" {
-		return fmt.Errorf("git %s does not work in %s, which is a Branchyard branch: %s",
+		return fmt.Errorf("this git %s does not work in %s, which is a Branchyard branch: %s",
 			c.name, confine.Workspace, c.refusal)
 	}
 	if err := c.setEnvironment(); err != nil {
@@ -128,7 +128,7 @@ func (c *command) runOnCopy(prepared *gitcall.Reply) (changed []byte, err error)
 		return nil, err
 	}
 	if c.scans {
-		err = c.runInShadow(filepath.Join(dir, "tree"), index, prepared)
+		err = c.runInShadow(index, prepared)
 	} else {
 		git := c.process()
 		git.useIndex(index)

@@ -42,7 +42,12 @@ func (c *command) showsIgnored() bool {
 	return hasOption(c.args, "-f", "--force")
 }
 
-func (c *command) runInShadow(root, index string, prepared *gitcall.Reply) error {
+func (c *command) runInShadow(index string, prepared *gitcall.Reply) error {
+	root, err := os.MkdirTemp("/tmp", ".branchyard-git-") // which has room for large files
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(root)
 	s := &shadow{root, map[string]bool{}, map[string]bool{}}
 	if err := s.fill(c, prepared); err != nil {
 		return err

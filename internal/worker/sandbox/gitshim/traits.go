@@ -85,6 +85,10 @@ func traitsOf(name string, args []string) traits {
 	switch name {
 	case "revert", "cherry-pick", "commit":
 		t.parents = true
+	case "rm", "add", "update-index":
+		if name == "rm" && hasOption(args, "--cached") || hasOption(args, "--chmod") {
+			t.refusal = "what lands is the files as they are, so change the file and not only the index"
+		}
 	case "stash":
 		t.scans = hasOption(args, "-u", "-a", "--include-untracked", "--all") && args[0] != "show"
 		t.parents = true
