@@ -37,3 +37,13 @@ func transfer(call uintptr, device int, message []byte) (int, syscall.Errno) {
 	size, _, errno := syscall.RawSyscall(call, uintptr(device), uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)))
 	return int(size), errno
 }
+
+// sendParts is transfer for writing a message that is in parts. It reports no error.
+func sendParts(device uintptr, parts [3][]byte) {
+	var vector [len(parts)]syscall.Iovec
+	for i, part := range parts {
+		vector[i].Base = unsafe.SliceData(part)
+		vector[i].SetLen(len(part))
+	}
+	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITEV, device, uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)))
+}

@@ -27,10 +27,13 @@ func (c *connection) dropAttributes(n *node) {
 }
 
 // storeContent fills the kernel's cache of a file from an offset, and raises its size to cover that.
+// No process may have the file open, so that it cannot block.
 func (c *connection) storeContent(n *node, offset int64, content, padding []byte) {
 	size := len(content) + len(padding)
+	body := fuse.NotifyStoreOut{Nodeid: n.kernelID(), Offset: uint64(offset), Size: uint32(size)}
+	header := encodeMessage(fuse.NOTIFY_STORE_CACHE, body, size)
 	// It fails only if the kernel no longer knows the file.
-	_ = c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: n.kernelID(), Offset: uint64(offset), Size: uint32(size)}, content, padding)
+	_ = c.raw.Control(func(device uintptr) { sendParts(device, [...][]byte{header, content, padding}) })
 }
 
 // notify sends a message that has no reply.
