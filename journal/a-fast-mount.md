@@ -16,7 +16,7 @@ Times are wall ms for a new run on a warm worker, medians of three. Trust counts
 | ask a store which of many directories have changed | needs a guess at which a run will want, and saves nothing for eight scattered files |
 | each reply of a store lists the paths that changed since the worker last asked | chosen, and the only one built. It adds no call |
 
-| side by side with release 0.3's mount | before | after |
+| side by side | before | after |
 | --- | ---: | ---: |
 | lookups and listings for a landed run: `tidewater --scale 0.008 --agents mount`, three stores | 18.1 | 8.0, 7.5 |
 | the stores' CPU for it, µs, three pairs | 3,324, 3,197, 3,456 | 2,833, 2,841, 2,882 |
@@ -54,7 +54,7 @@ and a check that ignored the failure passed. `TestACheckPassesOnWhatLands` caugh
 | write 500 MB | 115 to 362 | 1,418 | 816 | 690 | 379 |
 
 The overlay's column is from a separate program with no stores or branch, under a heavier load. It was not built into the worker.
-The other figures for writes are medians of five, taken in turns.
+The other figures for writes are medians of five, taken in turns. A later series under more load was slower: [performance.md](../docs/performance.md#real-tools) has both.
 
 **Both designs were rejected, because both give wrong answers.**
 
@@ -68,7 +68,7 @@ What was kept instead:
 | change | by itself |
 | --- | --- |
 | up to 1.4 GiB of pages of large files, not 128 MiB, and fetching ahead of a reader | the row for reading |
-| requests of 1 MiB, not 128 KiB. A busy mount then holds 2 MiB | 500 MB in 854 ms against 1,143 |
+| requests of 1 MiB, not 128 KiB. A busy mount then holds 2 MiB, which made [a bug](bugs/evicted-for-garbage.md) likelier | 500 MB in 854 ms against 1,143 |
 | [a ready reply](a-ready-reply.md) for walks that read no content | `stat` in 734 ms against 877, which is within the noise |
 
 Writing the spill file in the background (f188879) gave 854 ms against 816 for large writes, and 434 against 458 for small ones. It was removed.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -38,6 +39,8 @@ func (w *worker) shareMemory(ctx context.Context) {
 		}
 		if failed = err != nil; !failed {
 			w.admission.SetFreeMemory(groups.FreeBytes())
+			// No run should be evicted to make room for the worker's garbage.
+			goruntime.TrimHeap(groups.FreeBytes() / 4)
 			w.admission.SetScarce(groups.Scarce())
 		}
 	}

@@ -310,3 +310,4 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A stuck worker kept its runs until their time limits](stuck-worker-keeps-its-runs.md) | workers | fixed |
 | [Measuring a cache read all of its names into memory](cache-listing-fills-memory.md) | workers | fixed |
 | [A queued run whose id another tenant took got no receipt](two-tenants-queue-one-id.md) | queue | fixed |
+| [A run was evicted to make room for the worker's garbage](evicted-for-garbage.md) | workers | fixed |

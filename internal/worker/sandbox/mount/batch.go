@@ -80,6 +80,7 @@ func (c *connection) startFetch() {
 	c.batches.filling, c.batches.fetching = nil, append(c.batches.fetching, next)
 	fetchers.Go(func() {
 		next.mount.fetch(next.needs)
+		next.mount, next.needs = nil, needs{} // an idle goroutine may keep its job, and must not keep the branch
 		close(next.fetched)
 		c.lockAhead()
 		defer c.answering.Unlock()
