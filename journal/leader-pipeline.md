@@ -67,6 +67,25 @@ I had guessed that allocation was a tenth of the thread, from the profile, and t
 the fair queue 7%, and heartbeats 4%. I estimate 3 to 4% each for filling receipts in the sealer, for a sweep that skips young runs, and for whole turns
 when the queue is short. Together they would not reach 0.4. That needs the reservations screened too, and the timers' passes over waiting runs made incremental.
 
+## A second try, which gained nothing
+
+Both were then built, and the estimate above proved wrong. Each row is a pair that ran at the same time on a machine whose load average was about 40. Times are µs for a commit.
+The last three rows wrote the same log, replies and snapshot.
+
+| step | deciding: before, after | ratio |
+| --- | --- | ---: |
+| release 0.3, against the code with [a sweep in parts](the-last-stalls.md) | 13.1, 8.6 | 0.66 |
+| *lost:* commits are screened for reservations, in a third table of the index (47d4154) | 7.9, 8.1 | 1.02 |
+| *lost:* the sealer makes the usual replies, records and receipts, and leases are loaded ahead (13d7699) | 9.2, 9.0 | 0.98 |
+| both, with a core for each deciding thread (`-core`) | 8.0, 7.9 | 0.99 |
+
+The profile had promised 8% and 12%. Screening saved the lookups among the locks, but asking the ring of recent holds cost about as much, so that ring does not stay in the cache here.
+Acceptances did take half as long, which the whole did not show. Together they cost the process a tenth more CPU and a sixth more heap, so they were taken out.
+The sweep fell from 5% of the thread to under 2%.
+
+Nearly the same code took 5.1 µs when it ran alone, so these pairs measure mostly the machine's memory. The two may be worth another try on a quiet machine, if the thread becomes the limit.
+What is left is flat: loading ahead 17%, taking and releasing reservations 17%, the collector's write barriers 4 to 7%, judging shares 7%, rebasing edits and planning directories 6%, and the fair queue 7%.
+
 ## Mistakes that were planted
 
 Each was made in the real code, one at a time, and the simulation was run for 100 to 160 seeds, or until one failed. Its checker sees only what clients saw, and missed

@@ -81,6 +81,7 @@ repeat another tenant's id. So the worker names the tenant with the frames. If i
 The call to authenticate stays, so a run makes three and not two. It is what makes a revoked token, or a new limit, hold for the very next call.
 It could travel with the acceptance. But every answer that involves no acceptance would then need it after all, and a worker or leader of release 0.3 would
 ignore it. And it gains little: concurrent callers share one call, and a client that waits makes the same call four times a second to probe its gateway.
+The durable queue has since come to need that call's head too, to see whether a run's id is queued already.
 
 ## Shards
 

@@ -24,10 +24,12 @@ The last column is the p99 of the long runs in `long-branches`, at scale 0.1 for
 
 *Always* is the one order of priority that we wanted. It cannot work beside a stream of short writers: each long run loses five times, and the token serves one at a time.
 On `tidewater` the long runs' p99 went from 94 s to 1,206. Counting longer runs' commits would turn the rule off wherever a few agents are parked, which is where it is wanted.
-These were throwaway patches, apart from the fourth, which is the commit "Let rare short commits override any long holder but the token's".
+These were throwaway patches, apart from the fourth, which is a8e10a3.
 
 Two wrong guesses. A budget of overrides is spent at once by each new leader, and one commit to a popular file aborts a whole batch. Counting every holder that is met
 finds a stream before any holder is old enough to be overridden. And we first judged a commit only as it came. It then overrode eight seconds later, when a stream was plain to see.
+
+With 5 s and 10 s in place of 2 and 8, agents that are played at a quick pace counted as short, and the test of their reruns failed.
 
 The rule for holders by age stays beside this one. It needs no limit, since their fifth attempt stops a stream.
 
