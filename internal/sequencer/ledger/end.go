@@ -62,7 +62,6 @@ func (rm *runManager) end(r *run, end *pb.End, e effects) {
 	kind.End = end
 	rm.draft.record().Kind = kind
 	r.setLosing(false)
-	r.refundTokens()
 	rm.draft.logged += len(end.Output.GetInline())
 	if r.owner != nil || r.wait != nil {
 		rm.scheduler.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})

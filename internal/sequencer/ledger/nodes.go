@@ -116,7 +116,6 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	m := nm.members[node.Name]
 	nm.countCPU(m, beat)
 	nm.pins.hear(node.Incarnation, beat.PinnedVersion, nm.clock)
-	nm.countWork(beat.Demands)
 	wasLow := m.heartbeat.GetDiskLow()
 	// A worker that is stuck gets no more time on its lease, so that its runs start again on one that is not.
 	if !beat.Stuck || m.heartbeat == nil || !node.Excluded {

@@ -44,7 +44,6 @@ func (s *pacer) dropDeparted() {
 // noteLanded counts a commit towards its tenant's share.
 func (s *standing) noteLanded(cost float64) {
 	s.landed.Serve(cost)
-	s.spareCommits.level -= cost
 	s.tolerance.Landed(false)
 	s.deficit = max(s.deficit-cost, -0.5)
 }

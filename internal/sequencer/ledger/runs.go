@@ -55,7 +55,6 @@ type run struct {
 	// Only a leader sets the rest.
 	level     reservation.Level // the least at which its next attempt reserves
 	length    time.Duration     // of its first attempt, if that lost
-	advance   advance           // that its attempt took from the buckets
 	tolerated bool              // its tenant has counted it as held up by a flood
 	finished  bool              // an attempt has run to its end
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.

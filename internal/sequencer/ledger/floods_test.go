@@ -9,28 +9,18 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-func TestAFloodThatHasHinderedOthersReservesAtThePaceOfItsShare(t *testing.T) {
+func TestAFloodsLaterHoldersGiveWayAsItsFirstDid(t *testing.T) {
 	c := flooded(t)
 	c.startAs("flood", "first").losing(4).reserve(files("a"), nil).ok()
 	c.start("hindered").submit(nil, create("a")).commits()
-	c.flow(5, map[string]int{api.DefaultTenant: 50}) // half of that is the flood's
+	c.flow(5, map[string]int{api.DefaultTenant: 50})
 
-	var started []*agent
-	for i := range 200 {
-		a := c.startAs("flood", fmt.Sprint("wide", i))
-		if ans := a.retry("lost", manyFiles("f"), nil); ans.Response != nil {
-			started = append(started, a.began(ans))
-		}
+	wide := c.startAs("flood", "wide")
+	wide.began(wide.retry("lost", manyFiles("f"), nil))
+	for i := range 5 {
+		c.start(fmt.Sprint("writer", i)).submit(nil, create(fmt.Sprint("f", i)))
 	}
-	if cost := float64(len(started)) * footprintCost(&pb.Footprint{Reads: manyFiles("f")}); cost < 25 || cost > 200 {
-		t.Fatalf("%d holders started, which cost %v", len(started), cost)
-	}
-	c.start("parked").submit(nil, create("f0")).is(pb.Response_WAITING) // at once, so that its worker lets another commit through
-	c.flow(1, map[string]int{api.DefaultTenant: 50})
-	for _, a := range started {
-		a.submit(manyFiles("f")).commits()
-	}
-	same(t, c.ends["parked"].GetReceipt().GetOutcome(), api.Committed)
+	same(t, c.ends["writer4"].GetReceipt().GetOutcome(), api.Committed)
 }
 
 func TestAFloodsHolderIsSparedWhileFewCommitsWaitForIt(t *testing.T) {
