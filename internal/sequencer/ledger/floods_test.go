@@ -42,18 +42,37 @@ func TestWhereAllWaitAlikeNoneFloods(t *testing.T) {
 	c.start("writer").submit(nil, create("a")).waits()
 }
 
-func TestARunThatLosesToALineOfAFloodsWritersReservesAtOnce(t *testing.T) {
-	for linedUp, id := range map[bool]string{true: "lined up", false: "one write"} {
-		c := flooded(t)
-		reader := c.start(id)
-		version := c.startAs("flood", "winner").submit(nil, create("hot")).commits().Version
-		next := c.startAs("flood", "next")
-		if linedUp {
-			next.began(next.retry("hot", nil, files("hot")))
+func TestATenantThatLosesFarMoreOftenThanTheWinnerReservesAtOnce(t *testing.T) {
+	for _, mutual := range []bool{false, true} {
+		c := settled(t)
+		c.setTenant(&api.Tenant{Name: "other"})
+		reserves := func(loser, winner string) bool {
+			path := fmt.Sprint("hot", c.index)
+			reader := c.startAs(loser, "reads "+path)
+			version := c.startAs(winner, "writes "+path).submit(nil, create(path)).commits().Version
+			retry := &pb.Retry{Footprint: &pb.Footprint{Reads: files(path), Lost: files(path)}}
+			retry.Conflicts = []*api.Conflict{{Path: path, Version: version}}
+			return reader.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}).ok().Start.Reserving
 		}
-		retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: "hot", Version: version}}, Footprint: &pb.Footprint{Reads: files("hot"), Lost: files("hot")}}
-		same(t, reader.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}).ok().Start.Reserving, linedUp)
+		for losses := 1; losses <= 10; losses++ {
+			same(t, reserves(api.DefaultTenant, "other"), !mutual && losses >= 6)
+			if mutual {
+				same(t, reserves("other", api.DefaultTenant), false)
+			}
+		}
 	}
+}
+
+func TestABatchStartsBeforeALineOfOlderWriters(t *testing.T) {
+	c := settled(t)
+	writer := c.start("writer").holding(nil, files("hot"))
+	for i := range 3 {
+		c.start(fmt.Sprint("in line", i)).retry("hot", nil, files("hot")).waits()
+	}
+	turn := c.start("reader").retry("", files("hot"), nil).waits()
+	c.pass(time.Second)
+	writer.submit(nil, create("hot")).commits()
+	turn.ok()
 }
 
 func TestALastAttemptThatSlowsAllTenantsAlikeIsNotKilled(t *testing.T) {

@@ -44,6 +44,7 @@ func (s *pacer) dropDeparted() {
 // noteLanded counts a commit towards its tenant's share.
 func (s *standing) noteLanded(cost float64) {
 	s.landed.Serve(cost)
+	s.lossRate -= smoothing * s.lossRate
 	s.tolerance.Landed(false)
 	s.deficit = max(s.deficit-cost, -0.5)
 }

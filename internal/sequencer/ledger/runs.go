@@ -63,6 +63,7 @@ type run struct {
 	watchers             []*call
 	imported             map[keys.Key]bool
 	publication          *publication
+	_                    [16]byte // to a whole number of cache lines
 }
 
 func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }

@@ -10,29 +10,25 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// A flood's runs have each lost three times. Its holders keep holding up another tenant's commits, and it has
-// its share without them, so it may seldom reserve.
+// Runs that have each lost three times take turns at one file, for 25 minutes.
 func TestWaitingUsesUpNoTimeLimit(t *testing.T) {
-	c := flooded(t)
+	c := settled(t)
 	var waiting []*agent
 	for i := range 200 {
-		waiting = append(waiting, c.startAs("flood", fmt.Sprint("w", i)).losing(3))
+		waiting = append(waiting, c.start(fmt.Sprint("w", i)).losing(3))
 	}
 	landed := 0
-	for range 25 * 60 / 2 {
+	for range 25 * 60 / 10 {
+		var holder *agent
 		waiting = slices.DeleteFunc(waiting, func(a *agent) bool {
-			path := "p" + a.attempt.Run
-			turn := a.retry(path, files(path), nil)
-			if turn.Response == nil || turn.Status != pb.Response_OK {
-				return false
+			if turn := a.retry("hot", nil, files("hot")); turn.Response != nil && turn.Status == pb.Response_OK {
+				holder = a.began(turn)
 			}
-			a.began(turn)
-			c.start("victim of "+path).submit(nil, create(path))
-			a.submit(nil)
-			landed++
-			return true
+			return a == holder
 		})
-		c.flow(2, map[string]int{"flood": 5})
+		c.pass(10 * time.Second)
+		holder.submit(nil).commits()
+		landed++
 	}
 	for _, a := range waiting {
 		same(t, c.reason(a.attempt.Run), "")

@@ -138,11 +138,6 @@ func TestAFloodsHolderNeverHoldsUpATenantWithinItsShare(t *testing.T) {
 	holder.reserve(files("a"), nil).ok()
 	same(t, c.start("quiet").submit(nil, create("a")).commits().ParkedUs, 0)
 	holder.check().is(pb.Response_CONFLICT)
-
-	// It now reserves only to make up a share, and it has more than its own.
-	holder.retry("a", files("a"), nil).waits()
-	c.startAs("other", "modest").holding(files("b"), nil)
-	c.flow(11, map[string]int{"flood": 100})
 	same(t, holder.began(holder.retry("a", files("a"), nil)).start.Token, true)
 }
 

@@ -106,12 +106,6 @@ func (t *Table) HasWriter(key keys.Key) bool {
 	return t.locks.get(key) != nil && len(t.locks.get(key).writers) > 0
 }
 
-// Wanted reports whether anyone holds a key exclusively, or waits to change it.
-func (t *Table) Wanted(key keys.Key) bool {
-	l := t.locks.get(key)
-	return l != nil && len(l.writers)+len(l.intents) > 0
-}
-
 // Holds reports whether the owner holds a key, in either way.
 func (t *Table) Holds(o *Owner, key keys.Key) bool {
 	l := t.locks.get(key)

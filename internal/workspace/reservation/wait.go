@@ -206,11 +206,15 @@ func (t *Table) Ready() *Owner {
 	return nil
 }
 
+// precedence puts a batch that has started before other starts, or a line of older writers would keep it waiting.
 func (w *wait) precedence() int {
-	if w.purpose == Start && !w.goesFirst {
+	switch {
+	case w.purpose != Start || w.goesFirst:
+		return int(w.purpose)
+	case w.admitted:
 		return -1
 	}
-	return int(w.purpose)
+	return -2
 }
 
 // Waits reports whether the owner is in line. A nil owner is not.
