@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"cmp"
-	"container/list"
-)
+import "container/list"
 
 // Ready work
 //
@@ -52,27 +49,14 @@ func (c *Controller) wantsRun(q *queue) bool {
 	return q.tokens > 0 || c.excess(q) == 0 && !c.backlogged(q.line)
 }
 
-// coresPerWeight returns what tenants with backlogs can expect: the cores that the others leave, divided among them.
-func (c *Controller) coresPerWeight() float64 {
-	cores, weight := float64(c.cores), 0.0
-	for _, l := range c.active {
-		if c.backlogged(l) {
-			weight += l.weight
-		} else {
-			cores -= l.cpu.cores
-		}
-	}
-	return max(cores/cmp.Or(weight, c.weight), float64(c.cores)/c.weight)
-}
-
 // refill gives a tenant whose runs sleep its starts for one tick. They settle at the rate at which its runs end, with a
-// queue of twice the usual length. Its share of the cores is the least rate to begin from.
-func (c *Controller) refill(q *queue, coresPerWeight float64) {
+// queue of twice the usual length. Its weight's part of the cores is the least rate to begin from.
+func (c *Controller) refill(q *queue) {
 	if !q.sleeps() {
 		q.tokens = 0
 		return
 	}
-	part := coresPerWeight * q.line.weight
+	part := float64(c.cores) * q.line.weight / c.weight
 	rate := max(q.ends.at(c.ticks), part*float64(TickInterval)/float64(q.usualCPU+q.usualWork))
 	length := float64(c.excess(q)) / max(rate*queueTicks, 1)
 	starts := 0.0
