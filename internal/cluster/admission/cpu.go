@@ -13,8 +13,8 @@ import (
 // tags are behind virtual time go first, and those that are ahead go last.
 
 const (
-	// A tenant's weight is multiplied or divided by cpuPriority. With more, one that catches up starves the rest.
-	cpuPriority = 3
+	// A tenant's weight is multiplied or divided by cpuPriority.
+	cpuPriority = 8
 	// A tag stays within this many ticks of virtual time. With less, one run of a light tenant would put it ahead.
 	creditTicks = 20
 	// Attempts that lost to other tenants are refunded, up to this part of what the tenant goes on to use.
