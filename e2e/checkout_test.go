@@ -152,6 +152,7 @@ func TestEveryRevisionMeansWhatItWouldInAClone(t *testing.T) {
 	}
 	const change = "echo 3 >> a; git commit -qam Change; "
 	compare := func(where, got, want string) {
+		got, want = gitIDs.ReplaceAllString(got, "ID"), gitIDs.ReplaceAllString(want, "ID") // git repeats a bad revision
 		answers, wanted := strings.Split(afterMark(got), "---\n"), strings.Split(afterMark(want), "---\n")
 		for i, question := range questions {
 			isOdd := i >= len(names) && i < len(names)+len(odd)
