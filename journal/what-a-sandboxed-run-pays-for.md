@@ -67,6 +67,22 @@ These pairs had all but the last change to the sandbox, and the large agent. Onl
 | `mount`, 96 | 13,271 / 15,190 | 0.87 | 26,319 / 28,244 | 0.93 |
 
 Both sides began with a backlog, while their sandboxes were made. Added wait p50 was 1,088 and 2,500 ms with `process` agents, against 184 and 974 for 0.3. The cause was not found.
+A later pair, at a load average of 60 in place of 300, had no backlog. Its ratios were 0.85 and 0.91. Added wait p50 was 46 ms against 33, and commit p99 23 against 16.
+
+## 10,000 sleeping sandboxes
+
+Ten tenants sent `run --detach -- sleep 900` to six workers on eight crowded cores. It took six because a process could have only 20,000 open files.
+
+| | empty | with 10,000 |
+| --- | ---: | ---: |
+| the nodes' and sandboxes' memory, MB | 266 | 3,023 |
+| the kernel's, MB | 17 | 5,987 |
+| the workers' CPU, cores | 0.07 | 0.66 |
+| one more short run, median of 15, ms | 32 | 54 |
+
+All were running after 150 s, of which sending them took 137. A first trial counted only 9,111, since it did not wait for the last to start.
+Sampling was the largest part of the workers' CPU: a tenant that has ended no run is not known to be light.
+While they started, the workers took 14 to 16 ms for each, against 9 in a trial of 4,000. Half of the time for making a cgroup was a wait for the kernel's one lock on them.
 
 ## The commit path
 
