@@ -28,6 +28,14 @@ Those pairs had rare samples under a backlog too. But admission paces a backlog 
 as many a second as one with frequent samples. Two builds that should behave alike there differed by 7 and 15%, so this proves little. Samples now stay frequent while any run waits, which gives up the saving
 under overload. Without a backlog the final build takes 0.88 and 0.90 of the worker's CPU with frequent samples (4,954 / 5,633; 5,189 / 5,756). Every build failed the check of fairness in every overloaded trial, on a machine with a load of 200 or more.
 
+## Samples only when they decide something
+
+This supersedes the rare samples above. A light tenant's sandbox is not sampled at all once it is seen asleep, and its memory is not read. Samples resume when that tenant has a backlog, when agents use three quarters of the cores,
+or when they hold a fifth of the memory. Without the second, sleepers that woke unseen could pile up with no backlog ever forming.
+
+Three clusters ran `tidewater --scale 0.01` at once, at a machine load of 25 to 130. The worker's µs for a commit were 5,072, 5,448 and 5,444, against 6,045, 5,782 and 5,930 before, and 4,639, 4,817 and 4,547 for 0.3.
+So it saves 6 to 16%, and the worker is still 9 to 20% dearer than in 0.3, though it now samples as seldom. Two more trials were dropped because tests overloaded their cores. In those it saved nothing, or was half as dear again as 0.3.
+
 ## Tried, and removed
 
 | trial | commit | gain by itself | why it is not kept |

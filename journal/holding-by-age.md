@@ -120,3 +120,16 @@ The real program agrees with the model. With inline agents at scale 0.05 and pac
 | rerun | 1.233, 1.232 | 1,293, 1,209 |
 
 It has not been run with 18,000 agents, nor at pace 1.
+
+## Builders that rerun
+
+[refresh](refresh.md) measured 300 turns for eight agents that read every file, where 0.3 paid 150. That did not repeat. One trial each, side by side:
+
+| agents and turns | 0.3 | by age |
+| --- | ---: | ---: |
+| 8 of 10, at once, twice | 150 | 150 |
+| 8 of 10, 0.6 s apart | 161 | 176 |
+| 30 of 5, at once | 328 | 357 |
+
+The excess comes with attempts that are stopped before their write. Such a run's retry declares no write, so it starts beside its rivals, and the oldest stops it again.
+If that happened to all but one in each round until the fifth attempt, eight would pay 80 + 70 + 60 + 50 + 40 = 300. That is reasoned, and was not reproduced. Letting a second attempt reach its end should bound it.

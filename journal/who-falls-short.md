@@ -1,0 +1,57 @@
+# Who falls short, and why
+
+**Problem.** With [a queue for each resource](a-queue-for-each-resource.md), half of 200 modelled mixes still had a short window. The model now sorts them by circumstance.
+A *quiet* tenant never floods. A mix can be in several rows.
+
+| short while, `-seeds 200 -from 700001` | for anyone | for a quiet tenant | what traces of single runs showed |
+| --- | ---: | ---: | --- |
+| a flood reserves | 29 | 9 | others' commits waited a whole attempt for its holders |
+| sandboxes are full | 27 | 5 | a flood's ordinary runs queue behind its own sleepers |
+| a fault is recent | 24 | 11 | slow stores keep a tenant's reads behind its own commits. Then its woken runs share its CPU equally, and all end late |
+| a flood rewrites one file | 18 | 6 | readers lost four times before they reserved, and then waited up to 20 s |
+| cores are full | 12 | 0 | a flood gets 94% of its CPU, and under 95% it is owed commits too |
+
+## Kept
+
+These seeds were used for tuning. A difference of four mixes is noise.
+
+| change, each on top of the last | short | for a quiet tenant | 50 mixes of `-flood hot-writer`, for a quiet tenant |
+| --- | ---: | ---: | ---: |
+| none | 98 | 31 | |
+| a flood's holders are no longer respected at the pace of its share | 98 | 24 | 14 |
+| reserving by rate of loss, and a batch starts before other writers | 102 | 27 | 10 |
+
+- **The token buckets for a flood's reservations are gone,** and the leader's account of CPU with them. The flood was short in as many mixes either way. It is now shorter: its worst short windows have
+  32% of its CPU and 35% of its commits on average, from 38% and 45%. This supersedes the rations of [tenants-within-their-shares](tenants-within-their-shares.md).
+- **One rule says who reserves early:** the loser's tenant loses to others far more often than the winner's. It replaces two that waited for a backlog or for lag. It gains only beside a hot writer.
+- **A batch that had started was woken after older writers,** and each of those took the file in turn. That was a bug in the phase-fair lock. Its fix was not measured by itself.
+
+The load model's `coding-agents` has the same paid passes and waits on two seeds. `tidewater` at a tenth has a p99 of added wait of 17.5 s against 17.3, and 27.4 against 26.8 with a backlog.
+
+## Tried, and not kept
+
+The first four ran on 120 mixes of `-mix apart`, where 46 were short, and 14.0% of windows.
+
+| trial | result | why not |
+| --- | --- | --- |
+| credit for CPU of 3 ticks, from 20 | 46; 15.4% | no gain. A credit of 6 or of 60 ticks made the crowd worse |
+| a tenant that is behind in CPU passes the gate for starts | 46; 14.1% | its reads then wait at the stores instead |
+| such a tenant may use the reserve of sandboxes | 44; 11.6%, and a point of goodput | one tenant could then pass `--slots` |
+| pacing sleepers from the cores that others leave (53bf1e1c) | 45; 12.9% | it overloads a worker whose cores do work that it does not see |
+| a priority of 3, from 8 (14a703a8) | 97 and 22, against the last row above | beside a tenant that prints without end, another's part of a busy worker fell from 70% to 58% |
+
+**A wrong guess:** that floods harm quiet tenants by outranking them. Forbidding that changed no count, and nor did aborting holders at 10% of lag.
+
+The model sees a run fall asleep at once. With the worker's real sampler in it, the first row of the kept changes had 109 and 39, or 105 and 34 with no suspended samples. That also draws other runs for each seed,
+and the model's test of a wide commit then got 60%: such a commit of a light tenant takes a second of CPU and a second of the stores. So **wide commits are not solved,** and the model flatters a little.
+It was left as it was, so that counts compare.
+
+## Rules and constants
+
+There are 28 rules and 69 named constants, against aims of 15 and 50. The rules are model-labelled, and leave out backpressure. The constants include its limits.
+
+- **Workers, 19 and 52.** CPU: tags, refunds, the discount. Gates: starts, commits, credit, holders, leases, the window, its quicker target. Starts: the queue for CPU, that for calls, pacing sleepers, extra turns.
+  Sandboxes. Memory: claims, room beside sleepers, the sender. Spreading runs.
+- **The leader, 9 and 17.** Reserving by loss, outranking, floods, tolerance, a share at stake, a stalled tenant, tenants that wait alike, holding for too long, pacing commits.
+
+Sleepers are still paced. Serving a tenant's woken runs in order would replace that, and should help after faults. It needs a CPU group for each sandbox.
