@@ -46,6 +46,28 @@ The model sees a run fall asleep at once. With the worker's real sampler in it, 
 and the model's test of a wide commit then got 60%: such a commit of a light tenant takes a second of CPU and a second of the stores. So **wide commits are not solved,** and the model flatters a little.
 It was left as it was, so that counts compare.
 
+## Results
+
+On `-seeds 200 -from 880001`, mixes short for a quiet tenant went from 28 to 20, and those short for anyone from 99 to 98. Goodput stayed at 55%. **The aims of 10, 60 and 66% are missed.**
+Only the priority of 3 was also played on those seeds: 24 and 93.
+
+On real processes, four workers shared four cores. The quiet runs of `noisy-tenant --rate 150 --duration 30s` were dealt to 39 tenants. Each cell is one trial with its own seed, and no warm-up:
+how many of the 39 had a short window, the worst, and the load average of the 32-core machine.
+
+| flood | no fault | the leader and a worker killed |
+| --- | --- | --- |
+| `commits` | 35, 13%, 273 | 13, 42%, 607 |
+| `cpu` | 1, 74%, 393 | 35, 11%, 292 |
+| `sandboxes` | 3, 56%, 442 | 1, 77%, 284 |
+| `conflicts` | 0, 93%, 167 | 0, 89%, 115 |
+| `paths` | 0, 88%, 95 | 1, 75%, 76 |
+| `failures` | 0, 83%, 79 | |
+
+So the promise is not shown. The four worst trials were worst in their first seconds, and how much of that is the machine's load was not traced. With a priority of 3, at loads of 74 to 101, six trials had 0 to 2 tenants short, and 74% at worst.
+A seventh, at 233, had 21. At `--rate 250`, four of that build's seven trials had none, at loads under 175, and the others 4 to 30.
+
+Beside a tenant that prints without end, one that is owed 90% of a worker gets 76%, where 0.3 gave 88%. That was not traced either.
+
 ## Rules and constants
 
 There are 28 rules and 69 named constants, against aims of 15 and 50. The rules are model-labelled, and leave out backpressure. The constants include its limits.
