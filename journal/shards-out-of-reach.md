@@ -42,4 +42,3 @@ The checker found nothing but short shares: 11, 10 and 7. Its judge is not told 
 
 - Open branches, attempts that reserve and runs with few attempts keep their sandboxes. Enough of those still fill a worker.
 - Runs that wait are live, so a long outage brings a tenant to its quota of live runs. One that is staging also keeps its branch.
-- The leader tries to copy a shard that has no replica left, and then calls the sound store that it chose `stalled`.

@@ -83,9 +83,13 @@ func (nm *nodeManager) observe(node *pb.Node, o health.Observation) health.Obser
 // of that shard makes progress: the cause may be the log, or a body that none of them has.
 func (nm *nodeManager) watchShards(elapsed time.Duration) map[string]health.Observation {
 	watched, stalled := make(map[holding]health.Progress, len(nm.health.shards)), map[string]health.Observation{}
+	isUp := func(name string) bool { return !nm.state.nodes[name].GetLost() }
 	for i, shard := range nm.state.config.Shards {
+		if !slices.ContainsFunc(shard.Replicas, isUp) && !slices.ContainsFunc(shard.Leaving, isUp) {
+			continue // a joiner has nothing to copy from
+		}
 		holders := slices.Concat(shard.Replicas, shard.Joining)
-		holders = slices.DeleteFunc(holders, func(name string) bool { return nm.state.nodes[name].Lost })
+		holders = slices.DeleteFunc(holders, func(name string) bool { return !isUp(name) })
 		excused := true
 		for _, name := range holders {
 			progress := nm.noteProgress(elapsed, holding{name, i})

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -134,5 +135,53 @@ func TestAWorkerThatKeepsCrashingIsExcludedUntilItStops(t *testing.T) {
 		same(t, c.stalled() == "w*", crash >= 2)
 	}
 	c.pass(30 * time.Second)
+	same(t, c.stalled(), "")
+}
+
+// followWithSources is follow, except that a store copies a shard only while one of its replicas is up.
+func (c *cluster) followWithSources(duration time.Duration) {
+	isUp := func(name string) bool {
+		return slices.ContainsFunc(c.beats, func(beat *pb.Heartbeat) bool { return beat.Node.Name == name })
+	}
+	for range duration / time.Second {
+		config := c.follower.Config()
+		for _, beat := range c.beats {
+			beat.Shards, beat.ShardsEpoch = nil, config.Epoch
+			for i, shard := range config.Shards {
+				holds := slices.Contains(slices.Concat(shard.Replicas, shard.Joining), beat.Node.Name)
+				if holds && slices.ContainsFunc(shard.Replicas, isUp) {
+					beat.Shards = append(beat.Shards, &pb.ShardProgress{Shard: uint32(i), DurableIndex: c.index})
+				}
+			}
+		}
+		c.pass(time.Second)
+	}
+}
+
+func TestAShardWithNoReplicaUpIsNotCopied(t *testing.T) {
+	c := withStores(t, 6)
+	c.follow(5 * time.Second)
+	lost := c.follower.Config().Shards[0].Replicas
+	for _, name := range lost {
+		c.stop(name)
+	}
+	c.followWithSources(2 * time.Minute)
+	same(t, fmt.Sprint(c.follower.Config().Shards[0].Joining, c.stalled()), "[]")
+
+	c.boot(lost[0], roleStore, 100)
+	c.followWithSources(5 * time.Minute)
+	same(t, strings.Contains(c.layout(), lost[1]) || strings.Contains(c.layout(), lost[2]), false)
+}
+
+func TestACopyThatLosesAllItsSourcesIsNoStall(t *testing.T) {
+	c := withStores(t, 3)
+	c.boot("s4", roleStore, 14)
+	c.follow(2*time.Second, "s4")
+	for _, name := range []string{"s1", "s2", "s3"} {
+		c.stop(name)
+	}
+	c.followWithSources(25 * time.Second)
+	same(t, c.stalled()+c.layout(), "map[s1:12 s2:12 s3:12] 4")
+	c.followWithSources(time.Minute)
 	same(t, c.stalled(), "")
 }

@@ -21,7 +21,7 @@ func (nm *nodeManager) stores() (stores []placement.Store) {
 		}
 		verdict := nm.health.verdicts[node.Name]
 		store := placement.Store{
-			Name: node.Name, Machine: pb.Machine(node.Address), Zone: node.Zone,
+			Name: node.Name, Machine: pb.Machine(node.Address), Zone: node.Zone, Down: node.Lost,
 			Draining: node.Draining, DiskLow: nm.isLow(node.Name), Excluded: node.Excluded, Suspect: verdict.Suspect,
 		}
 		switch {

@@ -62,7 +62,7 @@ func Next(shards []*pb.Shard, stores []Store, caughtUp func(shard int, store str
 			next[i] = p.continueJoin(shard, groups[i], behind)
 		case len(shard.Leaving) > 0 && !slices.ContainsFunc(shard.Replicas, behind):
 			next[i] = &pb.Shard{Replicas: shard.Replicas}
-		case len(shard.Replicas) > 0:
+		case p.hasSource(shard):
 			idle = append(idle, i)
 		}
 	}
@@ -74,6 +74,12 @@ func Next(shards []*pb.Shard, stores []Store, caughtUp func(shard int, store str
 	return next
 }
 
+// hasSource reports whether a shard is on some store that is up.
+func (p planner) hasSource(shard *pb.Shard) bool {
+	isUp := func(name string) bool { return p.named[name] != nil && !p.named[name].Down }
+	return slices.ContainsFunc(shard.Replicas, isUp) || slices.ContainsFunc(shard.Leaving, isUp)
+}
+
 func (p planner) continueJoin(shard *pb.Shard, g group, behind func(string) bool) *pb.Shard {
 	joiner := p.named[shard.Joining[0]]
 	m, wanted := p.stillWanted(g, joiner)
@@ -82,7 +88,8 @@ func (p planner) continueJoin(shard *pb.Shard, g group, behind func(string) bool
 	}
 	m.book()
 	if joiner.Health != Healthy || behind(joiner.Name) {
-		joiner.joins++
+		// A copy with no source holds up no other. It is kept, since the joiner may have all of it already.
+		joiner.joins += count(p.hasSource(shard))
 		return shard
 	}
 	leaving := shard.Leaving

@@ -33,6 +33,8 @@ type Store struct {
 	// An empty Machine or Zone is unknown, and is taken to differ from every other.
 	Machine, Zone string
 	Health        Health
+	// Nothing can be copied from a store that is Down. One that has Failed may still answer.
+	Down bool
 	// A store that is Draining gives up its shards. Neither it nor one with DiskLow gets more.
 	Draining, DiskLow bool
 	// An Excluded store keeps its shards and gets no more. A Suspect one is the last choice for a repair.

@@ -285,3 +285,19 @@ func BenchmarkFirst(b *testing.B) {
 		First(1024, grid(3, 360, 1))
 	}
 }
+
+func TestCopiesWithNoSourceHoldUpNoRepair(t *testing.T) {
+	stores := []Store{{Name: "kept"}, {Name: "spare"}}
+	for _, name := range []string{"a", "b", "c"} {
+		stores = append(stores, Store{Name: name, Health: Failed, Down: true})
+	}
+	shards := []*pb.Shard{{Replicas: []string{"a", "b", "kept"}}}
+	for range joinsPerStore {
+		shards = append(shards, &pb.Shard{Replicas: []string{"a", "b", "c"}},
+			&pb.Shard{Replicas: []string{"a", "b", "c"}, Joining: []string{"spare"}})
+	}
+	next := Next(shards, stores, func(int, string) bool { return false })
+	if !slices.Equal(next[0].Joining, []string{"spare"}) || !slices.Equal(next[1:], shards[1:]) {
+		t.Errorf("only the first shard should take a step: %v", next)
+	}
+}
