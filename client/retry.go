@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/failover"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
 // A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.
@@ -30,6 +32,8 @@ type retrier struct {
 	backoff      failover.Backoff
 	// Some try may have taken effect, so no later refusal proves that the request did not.
 	uncertain bool
+	// Some gateway was up, though no sequencer signed for it.
+	foundGateway bool
 	// The gateway executes the request itself, so leaving it on a suspicion would lose the work.
 	ownRun bool
 }
@@ -53,7 +57,8 @@ func (r *retrier) next(err error) (time.Duration, bool) {
 			return 0, false
 		}
 		r.uncertain = r.uncertain || !neverSent(err)
-		if !r.uncertain && !r.client.answered.Load() && r.failures >= gateways {
+		r.foundGateway = r.foundGateway || errors.Is(err, pki.ErrNoSigner)
+		if !r.uncertain && !r.foundGateway && !r.client.answered.Load() && r.failures >= gateways {
 			return 0, false // a wrong address, or a cluster that is not up
 		}
 		if r.failures%gateways == 0 { // all have been tried
@@ -89,6 +94,7 @@ func neverSent(err error) bool {
 // do calls try until it succeeds or fails for good, moving to the next gateway whenever one is unavailable.
 func (r *retrier) do(ctx context.Context, try func(service) error) error {
 	c := r.client
+	var last error
 	for {
 		current, started := c.current.Load(), time.Now()
 		err := r.tryAt(ctx, c.gateways[current], try)
@@ -101,8 +107,9 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 		}
 		if ctx.Err() != nil {
 			r.uncertain = true
-			return ctx.Err()
+			return contextError(ctx, last)
 		}
+		last = err
 		if errors.Is(err, ErrUnavailable) {
 			c.gateways[current].health.Failed(time.Now())
 			c.current.CompareAndSwap(current, (current+1)%int64(len(c.gateways)))
@@ -116,9 +123,17 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 			return err
 		}
 		if !sleep.For(ctx, delay) {
-			return ctx.Err()
+			return contextError(ctx, last)
 		}
 	}
+}
+
+// contextError is for a context that has ended. A deadline's error quotes the last failure, if there was one.
+func contextError(ctx context.Context, last error) error {
+	if last == nil || !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w: %s", ctx.Err(), last.Error())
 }
 
 func (r *retrier) tryAt(ctx context.Context, g *gateway, try func(service) error) (err error) {

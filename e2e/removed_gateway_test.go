@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -49,7 +50,23 @@ assert Cluster(["https://" + sys.argv[1]], sys.argv[2]).start("true").wait().com
 	// A gateway asks every sequencer, so one failure shows that all refuse it.
 	eventually(t, "clients refuse the gateway", func() bool {
 		err := handshake(address)
-		return err != nil && strings.Contains(err.Error(), "remote error")
+		return err != nil && strings.Contains(err.Error(), "cannot reach a sequencer, or has been removed")
+	})
+	// A caller that asks for this name is always offered the certificate that clients trust.
+	_, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, ServerName: pki.ServerName})
+	contains(t, fmt.Sprint(err), "remote error")
+	c.python(`
+import sys
+from branchyard.cluster import Cluster
+for _ in range(8):
+    assert Cluster(["https://" + sys.argv[1], sys.argv[3]], sys.argv[2]).start("true").wait().committed`,
+		address, token, succeeds(identity.ReadSettings(folder.SettingsPath("gateway-1")))(t).HTTPAddress)
+
+	probe := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	eventually(t, "a probe is told that the gateway does not serve", func() bool {
+		response := succeeds(probe.Get("https://" + address + "/healthz"))(t)
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusServiceUnavailable
 	})
 
 	own := httptest.NewUnstartedServer(http.NotFoundHandler())

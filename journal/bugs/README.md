@@ -311,3 +311,5 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Measuring a cache read all of its names into memory](cache-listing-fills-memory.md) | workers | fixed |
 | [A queued run whose id another tenant took got no receipt](two-tenants-queue-one-id.md) | queue | fixed |
 | [A run was evicted to make room for the worker's garbage](evicted-for-garbage.md) | workers | fixed |
+| [A shard with no replica up was copied](copy-with-no-source.md) | stores | fixed |
+| [A gateway with no signer gave no reason](gateway-with-no-signer.md) | gateways | fixed |

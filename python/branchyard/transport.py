@@ -125,7 +125,9 @@ class Transport:
             except Exception as error:
                 if not _unavailable(error):
                     raise
-                failure = ClusterError("unavailable", f"gateway {host}:{port}: {error}")
+                unsigned = isinstance(error, ssl.SSLError) and error.reason == "TLSV1_ALERT_INTERNAL_ERROR"
+                cause = "it cannot reach a sequencer, or has been removed" if unsigned else error
+                failure = ClusterError("unavailable", f"gateway {host}:{port}: {cause}")
                 uncertain = uncertain or exchange.sent and exchange not in slow_tries
                 if request.get("wait") and exchange in slow_tries:  # it changes nothing, and may last for hours
                     slow_tries.pop().leave()

@@ -43,6 +43,9 @@ func (n *Node) mountEndpoints() {
 	n.HTTP.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		health := *n.health.Load()
 		health.Stopping = n.Stopping.Load()
+		if health.Ready && n.unsigned.Load() && !n.hasSigner() {
+			health.Ready, health.Note = false, "no sequencer signs its handshakes with clients: its log says why"
+		}
 		w.Header().Set("Content-Type", "application/json")
 		if !health.Ready || health.Stall != "" {
 			w.WriteHeader(http.StatusServiceUnavailable)

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -17,6 +19,9 @@ import (
 
 // signHedge is how long a sequencer has to sign before the next is asked too.
 const signHedge = 50 * time.Millisecond
+
+// signerLasts is how long after one signature the next is expected to succeed.
+const signerLasts = time.Second
 
 // signHandshake is served by every sequencer, with or without a leader. See pki.SplitKey.
 var signHandshake = rpc.Method[pb.Handshake, pb.Handshake]{
@@ -39,8 +44,25 @@ func (n *Node) httpTLS() (*tls.Config, error) {
 	}
 	certificate, err := n.Settings.SplitKey.TLS(n.Settings.Credentials.Authority, n.askForSignature)
 	// A session that was resumed would need no signature.
-	config.Certificates, config.SessionTicketsDisabled = []tls.Certificate{certificate}, true
+	config.Certificates, config.SessionTicketsDisabled = nil, true
+	// With no signer the gateway shows its own certificate. No client trusts that, but it tells them what is wrong, and
+	// lets probes reach /healthz. Python, which asks for pki.ServerName, tries another gateway only if the handshake fails.
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if hello.ServerName == pki.ServerName || n.hasSigner() {
+			return &certificate, nil
+		}
+		return &n.tls.Certificates[0], nil
+	}
 	return config, err
+}
+
+// hasSigner reports whether a sequencer signs for this gateway. It asks, unless one has just done so.
+func (n *Node) hasSigner() bool {
+	if last := n.signedAt.Load(); last != nil && !n.unsigned.Load() && time.Since(*last) < signerLasts {
+		return true
+	}
+	_, err := n.askForSignature(make([]byte, sha256.Size))
+	return err == nil
 }
 
 func (n *Node) askForSignature(digest []byte) ([]byte, error) {
@@ -61,13 +83,14 @@ func (n *Node) askForSignature(digest []byte) ([]byte, error) {
 		case a := <-answers:
 			if a.err == nil {
 				n.unsigned.Store(false)
+				n.signedAt.Store(new(time.Now()))
 				return a.signature, nil
 			}
 			failures = append(failures, a.err)
 		case <-time.After(signHedge):
 		}
 	}
-	err := errors.Join(failures...)
+	err := cmp.Or(errors.Join(failures...), errors.New("it knows of no sequencer"))
 	if !n.unsigned.Swap(true) {
 		n.Log.Error("clients cannot connect, since no sequencer signs for this gateway", "error", err)
 	}

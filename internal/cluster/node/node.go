@@ -55,6 +55,7 @@ type Node struct {
 	trustChanged chan struct{}
 	config       atomic.Pointer[pb.Config] // the last that SetConfig was given
 	unsigned     atomic.Bool               // no sequencer signed the last handshake
+	signedAt     atomic.Pointer[time.Time]
 
 	tls       *tls.Config
 	lock      *os.File

@@ -104,7 +104,7 @@ func verifyNode(chain []*x509.Certificate, roots *x509.CertPool) error {
 			return err
 		}
 	}
-	if _, err := signed.Verify(x509.VerifyOptions{Roots: roots, DNSName: serverName}); err != nil {
+	if _, err := signed.Verify(x509.VerifyOptions{Roots: roots, DNSName: ServerName}); err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
 	}
 	return nil

@@ -16,8 +16,8 @@ import (
 	"time"
 )
 
-// serverName is in every node's certificate. Nodes trust each other for belonging to the cluster, wherever they run.
-const serverName = "branchyard"
+// ServerName is in every node's certificate. Nodes trust each other for belonging to the cluster, wherever they run.
+const ServerName = "branchyard"
 
 // Credentials is PEM text: a certificate, its key, and the authority that signed it.
 type Credentials struct {
@@ -65,7 +65,7 @@ func generationOf(certificate *x509.Certificate) uint32 { return uint32(certific
 
 func nodeTemplate(generation uint32, name, role, host string) *x509.Certificate {
 	node := template(generation, pkix.Name{CommonName: name, OrganizationalUnit: []string{role}})
-	node.DNSNames = []string{serverName}
+	node.DNSNames = []string{ServerName}
 	node.KeyUsage = x509.KeyUsageDigitalSignature
 	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	if ip := net.ParseIP(host); ip != nil {
@@ -156,7 +156,7 @@ func (c Credentials) Mutual() (*tls.Config, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.Authority))
 	return &tls.Config{
-		Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS13, ServerName: serverName,
+		Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS13, ServerName: ServerName,
 		// VerifyConnection takes the place of the usual check of the chain, which a joined worker's would not pass.
 		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error { return verifyNode(state.PeerCertificates, roots) },

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"slices"
 )
@@ -21,6 +22,9 @@ import (
 // clients refuse.
 
 const roleGateway, roleGatewayNode = "gateway", "gateway node"
+
+// ErrNoSigner is a client's verdict on a gateway that shows its certificate for nodes. It follows the gateway's name.
+var ErrNoSigner = errors.New("cannot reach a sequencer, or has been removed")
 
 // A SplitKey is a gateway's part of the credentials that it shows to clients.
 type SplitKey struct {

@@ -66,7 +66,10 @@ func ClientTLS(token string) (*tls.Config, error) {
 			if fingerprint(encode("CERTIFICATE", authority.Raw)) != parts[1] {
 				return errors.New("the token is for another cluster")
 			}
-			if !slices.Contains(leaf.Subject.OrganizationalUnit, "gateway") {
+			if slices.Contains(leaf.Subject.OrganizationalUnit, roleGatewayNode) {
+				return fmt.Errorf("%q %w", leaf.Subject.CommonName, ErrNoSigner)
+			}
+			if !slices.Contains(leaf.Subject.OrganizationalUnit, roleGateway) {
 				return errors.New("this node is not a gateway")
 			}
 			if uint64(generationOf(leaf)) < oldest {
@@ -74,7 +77,7 @@ func ClientTLS(token string) (*tls.Config, error) {
 			}
 			roots := x509.NewCertPool()
 			roots.AddCert(authority)
-			_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: serverName})
+			_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: ServerName})
 			return err
 		},
 	}, nil
