@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 )
 
@@ -129,6 +130,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"giving up":               {func(s *serial) { r := s.record("stuck"); r.Outcome, r.Reason = api.Aborted, api.ReasonConflict }, "aborts"},
 		"one restart":             {func(s *serial) { s.record("pins").Attempts = 2 }, ""},
 		"two restarts":            {func(s *serial) { s.record("pins").Attempts = 3 }, "receipt"},
+		"interrupted by nothing":  {interrupted(1, "", fairness.LeaderLost), "receipt"},
+		"interrupted by a shard":  {interrupted(2, "", fairness.NoMajority), ""},
+		"one stopped worker":      {interrupted(1, "w", fairness.LeaderLost), ""},
+		"unlisted stops":          {interrupted(2, "w", fairness.LeaderLost), "receipt"},
+		"listed stops":            {interrupted(2, "w", fairness.WorkersLost), ""},
+		"others' workers stopped": {interrupted(1, "", fairness.WorkersLost), "receipt"},
 		"an excuse under a rule":  {func(s *serial) { s.record("pins").Excused = []string{"pins"} }, ""},
 		"an excuse with no edit":  {func(s *serial) { s.record("look").Excused = []string{"pins"} }, "read"},
 		"reads past the quota":    {func(s *serial) { s.history.ReadQuota = map[string]int{s.record("look").Tenant: 2} }, "quota"},
@@ -155,5 +162,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			bug.plant(s)
 			wantKinds(t, s.check(t), strings.Fields(bug.kinds)...)
 		})
+	}
+}
+
+// interrupted forges a run's interruptions, and one fault that lasts throughout.
+func interrupted(times uint32, lostWorker string, fault fairness.FaultKind) func(*serial) {
+	return func(s *serial) {
+		r := s.record("pins")
+		r.Attempts, r.Interruptions, r.LostWorker = times+1, times, lostWorker
+		s.history.Faults = []fairness.Fault{{Kind: fault, To: microseconds(r.EndedUs)}}
 	}
 }

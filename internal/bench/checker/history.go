@@ -102,7 +102,8 @@ type Sample struct {
 	Hash    uint64 `json:"xxhash"`
 }
 
-// Restarts counts the attempts that neither lost to a conflict nor were the run's last. Only a lost worker explains one.
+// Restarts counts the attempts before the last that neither lost to a conflict nor were interrupted.
+// Only a lost worker explains one.
 func (r *Record) Restarts() int {
 	return max(int(r.Attempts)-int(r.ConflictAborts+r.Interruptions)-1, 0)
 }

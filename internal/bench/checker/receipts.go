@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 )
 
 const (
@@ -40,10 +41,26 @@ func checkReceipts(history *History, verdict *Verdict) {
 		if r.Restarts() > 1 {
 			verdict.Add(KindReceipt, r.ID, "it started again more than once: of its %d attempts, %d conflicted", r.Attempts, r.ConflictAborts)
 		}
+		if r.Interruptions > 0 && !history.explainsInterruptions(r) {
+			verdict.Add(KindReceipt, r.ID, "%d of its attempts were interrupted, which no listed fault explains", r.Interruptions)
+		}
 		if !history.PlainRetry && (r.ConflictAborts > maxConflictAborts || r.Reason == api.ReasonConflict) {
 			verdict.Add(KindAborts, r.ID, "it was %s after %d aborts for conflicts", r.Outcome, r.ConflictAborts)
 		}
 	}
+}
+
+// explainsInterruptions reports whether a shard may have been out of a run's reach, or its workers were stopped.
+// The loss of a single worker needs no listed fault.
+func (h *History) explainsInterruptions(r *Record) bool {
+	lostWorker := r.LostWorker != "" || r.Reason == api.ReasonWorkerLost
+	if lostWorker && r.Interruptions == 1 && r.Restarts() == 0 {
+		return true
+	}
+	return slices.ContainsFunc(h.Faults, func(f fairness.Fault) bool {
+		mayInterrupt := f.Kind == fairness.NoMajority || f.Kind == fairness.WorkersLost && lostWorker
+		return mayInterrupt && f.From < microseconds(r.EndedUs) && f.To > microseconds(r.SentUs)
+	})
 }
 
 // checkRealTime checks that each run saw every commit that was acknowledged before it was sent.

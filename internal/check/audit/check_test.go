@@ -37,6 +37,12 @@ func committed(version uint64) *api.Receipt {
 	return &api.Receipt{Outcome: api.Committed, Fork: version - 1, Version: version}
 }
 
+// interrupt has a run interrupted during a node's fault of two seconds.
+func (s story) interrupt(times uint32, node string) {
+	s["b"].Receipt.Attempts, s["b"].Receipt.Interruptions = times+1, times
+	s["outage"] = &event{Kind: kindFault, Sent: at(3), Got: at(5), Nodes: []string{node}}
+}
+
 func soundStory() story {
 	s, add := story{}, step{Op: "add", Key: "hot/0", N: 1}
 	s.run("first", 1, &job{Steps: []step{{Op: "write", Key: "hot/0", Text: "5"}}}, committed(1))
@@ -196,6 +202,9 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"setting undone":              {"1 setting", func(s story) { s.full(); s["setting"].Values["read"] = "1" }},
 		"open branch restarted":       {"3 restart", func(s story) { s.full(); s["open"].Receipt.LostWorker = "worker-1" }},
 		"unexplained attempt":         {"3 restart", func(s story) { s["b"].Receipt.Attempts = 2 }},
+		"interrupted by a store":      {"", func(s story) { s.interrupt(1, "store-1") }},
+		"interrupted too often":       {"3 restart", func(s story) { s.interrupt(3, "store-1") }},
+		"interrupted by a gateway":    {"3 restart", func(s story) { s.interrupt(1, "gateway-1") }},
 		"restart from a sound worker": {"3 lost run", func(s story) { s["b"].Receipt.LostWorker = "worker-9" }},
 		"at the quota":                {"", func(s story) { s.crowd(cappedRuns) }},
 		"past the quota":              {"6 live runs", func(s story) { s.crowd(cappedRuns + 1) }},

@@ -72,7 +72,10 @@ func (c *checker) checkEnding(r *run) {
 	c.counts[strings.TrimSpace("runs: "+receipt.Outcome+" "+receipt.Reason)]++
 	c.counts[fmt.Sprint("runs with conflict aborts: ", receipt.ConflictAborts)]++
 	c.counts["repairs"] += int(receipt.Repairs)
-	attempts := 6
+	attempts := 6 + int(receipt.Interruptions)
+	if receipt.Interruptions > 0 {
+		c.checkInterruptions(r)
+	}
 	if receipt.LostWorker != "" {
 		attempts++
 		c.counts["runs that started again"]++
@@ -148,5 +151,23 @@ func (c *checker) checkLoss(r *run, worker string) {
 		return !fault.Gentle && slices.Contains(fault.Nodes, worker) && fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
 	}) {
 		c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault that excuses it", clock(r.sent), clock(r.answered), r.id, r.job.Label, worker)
+	}
+}
+
+// checkInterruptions looks for faults that may have kept a shard from a run's worker, for a second each time.
+func (c *checker) checkInterruptions(r *run) {
+	c.counts["runs that were interrupted"]++
+	onPath := func(node string) bool {
+		return strings.HasPrefix(node, "store-") || node == r.receipt.Worker || node == r.receipt.LostWorker
+	}
+	allowed := 0
+	for _, fault := range c.byKind[kindFault] {
+		overlaps := fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
+		if overlaps && !fault.Gentle && slices.ContainsFunc(fault.Nodes, onPath) {
+			allowed += int(fault.Got.Sub(fault.Sent) / time.Second)
+		}
+	}
+	if int(r.receipt.Interruptions) > allowed || r.job.Label == "open" || r.job.Label == "hasty" {
+		c.fail("3 restart", "%s (%s) was interrupted, and no fault excuses that: %v", r.id, r.job.Label, r.receipt)
 	}
 }

@@ -47,17 +47,18 @@ func TestACrowdedStoreIsSentEachPieceUntilItHasItAndNoMore(t *testing.T) {
 
 func TestAStoreThatTakesNothingIsAskedEverLessOften(t *testing.T) {
 	waiting := transfer{store: &store{wire: &rpc.Client{}}}
-	var asked []int
-	for tick := 1; tick <= 95; tick++ {
+	var pauses []int
+	for tick, asked := 1, 0; tick <= 95; tick++ {
 		waiting.failure = errors.New("the disk is full")
 		waiting.tick(time.Unix(1000, 0).Add(time.Duration(tick) * stageRetry))
 		if waiting.failure == nil {
-			asked = append(asked, tick)
+			pauses = append(pauses, tick-asked)
+			asked = tick
 		}
 	}
 	// Each pause is shortened by a random quarter at most.
-	inTime := func(tick, latest int) bool { return tick <= latest && 4*tick >= 3*latest }
-	if want := []int{1, 3, 7, 15, 31, 63, 95}; !slices.EqualFunc(asked, want, inTime) {
-		t.Errorf("it was asked again at ticks %v, want about %v", asked, want)
+	inTime := func(pause, longest int) bool { return pause <= longest && 4*pause >= 3*longest }
+	if want := []int{1, 2, 4, 8, 16, 32, 32}; !slices.EqualFunc(pauses, want, inTime) {
+		t.Errorf("it was asked again after %v ticks, want about %v", pauses, want)
 	}
 }

@@ -56,3 +56,24 @@ func TestOnlyALaterTryOfTheSameImportTakesItOver(t *testing.T) {
 	}
 	last.submit(nil, create("x"), create("y")).commits()
 }
+
+func TestAnImportThatIsSentAgainWhileItIsPublishedLandsOnlyItsLastTry(t *testing.T) {
+	c := newCluster(t, Options{ImportStep: 4})
+	send := func(try uint32) *agent {
+		a, accepted := c.acceptWith("load", func(accept *pb.Accept) { accept.Try, accept.Digest = try, testDigest })
+		return a.began(accepted)
+	}
+	reader, first := c.start("reader"), send(1)
+	const chunks = 50
+	for number := range uint32(chunks) {
+		first.chunk(number, create(fmt.Sprint("old/", number))).ok()
+	}
+	published := first.beginPublishing(chunks)
+	second := send(2).holding(nil, nil)
+	published.is(pb.Response_ENDED)
+	same(t, len(c.leader.state.changed.watches)+len(c.leader.state.dirs.watchers), 0)
+
+	second.chunk(0, create("old")).ok() // the first try made no directory
+	same(t, second.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: 1}}).commits().Version, 1)
+	reader.check(files("old/0")...).ok()
+}

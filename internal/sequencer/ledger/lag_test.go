@@ -119,7 +119,7 @@ func TestTheLogKeepsToASlowReplicaWhileAnotherIsDown(t *testing.T) {
 	r.run(3, 100, 100)
 	r.stop("s3")
 	early, late := r.run(60, 10, 0), r.run(180, 10, 0)
-	if max(early, late) > 160 {
+	if max(early, late) > 160 || late >= 2*early {
 		t.Errorf("the second replica was %d commits behind in the first minute, and %d in the next three", early, late)
 	}
 	if r.refused["quiet"] > 0 || len(r.commits) < 240*10 {
