@@ -64,7 +64,8 @@ for _ in range(8):
 
 	probe := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	eventually(t, "a probe is told that the gateway does not serve", func() bool {
-		response := succeeds(probe.Get("https://" + address + "/healthz"))(t)
+		response, err := probe.Get("https://" + address + "/healthz")
+		c.must(err)
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusServiceUnavailable
 	})
