@@ -140,6 +140,7 @@ func (b *Branch) reserve(wanted []keys.Key, name string) error {
 }
 
 func (b *Branch) hold(footprint *pb.Footprint) error {
+	defer b.keepLock()()
 	g := &b.guard
 	unsure := b.servedKeys()
 	if g.Reserving {
@@ -164,6 +165,7 @@ func (b *Branch) hold(footprint *pb.Footprint) error {
 }
 
 func (b *Branch) check() error {
+	defer b.keepLock()()
 	head, stale, err := b.guard.Judge.Check(b.ctx, b.version, b.servedKeys())
 	if err != nil {
 		return b.judgeFailed(err)

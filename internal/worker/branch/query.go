@@ -26,6 +26,14 @@ func query[T any](b *Branch, program func() string, verb, name string, body func
 	})
 }
 
+// keepLock stops a query from giving up the lock until restore is called. It is for steps that change the branch,
+// and so cannot start again.
+func (b *Branch) keepLock() (restore func()) {
+	former := b.mayUnlock
+	b.mayUnlock = false
+	return func() { b.mayUnlock = former }
+}
+
 // load makes a read that may wait for a store, and fails the branch on an error. read must not use the branch.
 // Afterwards the branch is as it was, except that other queries may have recorded reads.
 func load[T any](b *Branch, read func(Snapshot) (T, error)) (T, error) {
