@@ -313,3 +313,5 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A run was evicted to make room for the worker's garbage](evicted-for-garbage.md) | workers | fixed |
 | [A shard with no replica up was copied](copy-with-no-source.md) | stores | fixed |
 | [A gateway with no signer gave no reason](gateway-with-no-signer.md) | gateways | fixed |
+| [A parallel write could end a run that was following a search](parallel-write-fails-a-check.md) | workers | fixed |
+| [A run could commit after a request to its mount had panicked](commit-after-a-panic.md) | workers | fixed |

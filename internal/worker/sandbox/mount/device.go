@@ -79,10 +79,7 @@ func Open(device int, options Options) (*Device, error) {
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
 		Logger:                   log.New(io.Discard, "", 0), // an agent could fill the log with odd requests
-		PanicHandler: func(cause any) fuse.Status {
-			slog.Error("a request to the workspace's mount panicked", "cause", cause, "stack", string(debug.Stack()))
-			return fuse.EIO
-		},
+		PanicHandler:             d.failAfterPanic,
 	})
 	var err error
 	if d.kernel, err = newConnection(device, protocol, options.Charge); err != nil {
@@ -92,6 +89,15 @@ func Open(device int, options Options) (*Device, error) {
 	d.use(d.vacant)
 	go d.kernel.serve()
 	return d, nil
+}
+
+// failAfterPanic ends the branch, since a program may take the error for an answer, and nothing has recorded a read.
+func (d *Device) failAfterPanic(cause any) fuse.Status {
+	slog.Error("a request to the workspace's mount panicked", "cause", cause, "stack", string(debug.Stack()))
+	if d.serving != d.vacant {
+		d.serving.fs.Fail(fmt.Errorf("a request to the workspace's mount panicked: %v", cause))
+	}
+	return fuse.EIO
 }
 
 func (d *Device) use(m *Mount) { d.RawFileSystem, d.serving = m, m }
