@@ -28,7 +28,9 @@ Times are wall ms for a new run on a warm worker, medians of three. Trust counts
 are 27%. Pushing content with a raw system call, which does not wake that thread, gave 11,146 against 11,500 in one pair.
 
 **What it costs.** A worker that reads hears of every change in the cluster, at 8 bytes and two probes of its cache. Estimate: 640 KB/s for each worker at
-40,000 commits a second. A reply covers only its store's shards, so with many stores a short run saves few calls. Neither was measured.
+40,000 commits a second. A reply covers only its store's shards, so with many stores a short run saves few calls. Neither was measured at that rate.
+On `commit-path --scale 0.05 --concurrency 256` with 12 stores, 48 shards and 6 workers, three pairs of about 16,000 commits in 10 s, the stores took 1,279 to 1,432 µs
+of CPU for a commit, against 1,311 to 1,363 with no following. Workers took 1,030 to 1,098 against 1,009 to 1,033. So there it costs about 3%, and gains nothing.
 An import, a store's restart, or over 8,000 changes to a shard between two reads make a worker check each item once more. It keeps the content.
 
 Planted bugs each fail a test: ignoring a gap, an import or a listing's change, and trusting an entry that arrives after the news of its change.
