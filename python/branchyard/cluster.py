@@ -158,10 +158,9 @@ class Cluster:
               from_snapshot: str | None = None, resume: bool = False) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
         return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run) | {
-            "autoApply": _auto_apply(auto_apply, depends, check),
             "command": _argv(command), "socketOnly": socket_only,
             "stdin": None if stdin is None else base64.b64encode(stdin).decode(),
-        } | sandbox.to_json() | _origin(from_snapshot, resume), queue)
+        } | _auto_apply(auto_apply, depends, check) | sandbox.to_json() | _origin(from_snapshot, resume), queue)
 
     def start_campaign(self, name: str, runs: Iterable[CampaignRun], *, parallel: int | None = None, tenant: str = "",
                        message: str = "", env: Mapping[str, str] | None = None, timeout: float = 0,
@@ -174,7 +173,7 @@ class Cluster:
         The options apply to each run. An error about one run gives its position, counted from 1, as a line number.
         """
         defaults = _agent("", tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
-        defaults["autoApply"] = _auto_apply(auto_apply, depends, check)
+        defaults |= _auto_apply(auto_apply, depends, check)
         defaults |= sandbox.to_json() | _origin(from_snapshot, resume)
         self.call("StartCampaign", {"name": name, "defaults": defaults | {"socketOnly": socket_only},
                                     "linesGzip": encode_runs(runs), "parallel": parallel})
@@ -247,10 +246,10 @@ def _agent(id: str, tenant: str, message: str, env: Mapping[str, str] | None, ti
             "reserve": _patterns(reserve), "repairCommand": _argv(repair), "dryRun": dry_run}
 
 
-def _auto_apply(wanted: bool, depends: Sequence[str], check: Command) -> dict[str, Any] | None:
+def _auto_apply(wanted: bool, depends: Sequence[str], check: Command) -> dict[str, Any]:
     if (depends or check) and not wanted:
         raise ValueError("check and depends go with auto_apply")
-    return {"depends": _patterns(depends), "check": _argv(check)} if wanted else None
+    return {"autoApply": {"depends": _patterns(depends), "check": _argv(check)}} if wanted else {}
 
 
 def _origin(snapshot: str | None, resume: bool) -> dict[str, Any]:
