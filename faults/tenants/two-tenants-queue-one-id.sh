@@ -29,6 +29,8 @@ for id in run-{1..30}; do
 		*) fail "$tenant was told that $id is accepted, and its receipt is: $receipt" ;;
 		esac
 		as $tenant run "${flags[$tenant]}" --id "$id" -- false >/dev/null || fail "$tenant's $id was accepted, and is now refused"
+		again=$(as $tenant run --json --id "$id" -- false | jq -r '[.id, .tenant, .outcome, .reason] | join(" ")')
+		[ "$again" = "$receipt" ] || fail "$tenant ran $id again, and did not get its receipt"
 	done
 	[ $landed = 1 ] || fail "$landed runs landed as $id"
 done

@@ -203,6 +203,18 @@ func (g *gateway) queueTaken(ctx context.Context, who *caller, id string) (*api.
 	return &api.RunResult{Id: id, Receipt: end.GetReceipt()}, err
 }
 
+// joinTaken is queueTaken for a request that may wait for its receipt.
+func (e *execution) joinTaken(ctx context.Context) (*api.RunResult, error) {
+	result, err := e.gateway.queueTaken(ctx, e.caller, e.Request.Spec.Id)
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Receipt != nil:
+		return result, nil
+	}
+	return e.awaitQueued(ctx)
+}
+
 // findTaken returns the end of a tenant's queued run whose id another tenant took, or nil.
 func (g *gateway) findTaken(ctx context.Context, tenant, id string) (*pb.End, error) {
 	end, _, owner, err := g.AnyRun(ctx, tenant, queue.Alias(tenant, id))

@@ -90,6 +90,9 @@ func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 	metrics := e.gateway.metrics
 	metrics.waiting.Inc()
 	result, err := e.answer(ctx)
+	if _, taken := errors.AsType[dispatch.TakenError](err); taken && e.queued == nil {
+		result, err = e.joinTaken(ctx)
+	}
 	metrics.waiting.Dec()
 
 	label := "detached"

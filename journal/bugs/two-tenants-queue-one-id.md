@@ -9,3 +9,5 @@ So the loser now gets a receipt, `aborted` (`id_taken`), under an alias that fol
 That holds however the two runs came to collide. No caller may choose an alias, or a third could take that too.
 
 The old script demanded that one tenant be refused. [Its successor](../../faults/tenants/two-tenants-queue-one-id.sh) checks the promise itself: each accepted run has its own tenant's receipt, and exactly one lands.
+
+A plain `run` under that id was at first still refused. That is how a client asks again for a run that a burst had moved to the queue, so it now tries the alias too.
