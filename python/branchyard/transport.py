@@ -147,7 +147,8 @@ class Transport:
     def _begin(self, gateway: int, method: str, request: dict[str, Any],
                timeout: float | None = SILENCE_SECONDS) -> Exchange:
         address = self._gateways[gateway]
-        return Exchange(lambda: self._connect(*address), self._headers, method, json.dumps(request), timeout)
+        body = json.dumps(_without_unset(request))
+        return Exchange(lambda: self._connect(*address), self._headers, method, body, timeout)
 
     def _await(self, gateway: int, exchange: Exchange, silence: float, slow_tries: list[Exchange]) -> Any:
         """Return the reply to any try, unless another gateway, probed later, answers well before this one.
@@ -228,6 +229,12 @@ def _read(response: http.client.HTTPResponse) -> Any:
     if reply.get("code") == "resource_exhausted" and "Retry-After" in response.headers:
         raise Refused(reply.get("message", ""), float(response.headers["Retry-After"]))
     raise ClusterError(reply.get("code", "unknown"), reply.get("message", ""))
+
+
+def _without_unset(message: dict[str, Any]) -> dict[str, Any]:
+    """Leave out the fields that are None. A gateway refuses a field that it does not know, even if that is null."""
+    return {name: _without_unset(value) if isinstance(value, dict) else value
+            for name, value in message.items() if value is not None}
 
 
 def _unavailable(error: BaseException | None) -> bool:
