@@ -119,7 +119,8 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		return 0, context.Cause(s.ctx)
 	case exit.Evicted:
 		return 0, errEvicted
-	case exit.OutOfMemory && exit.Code == killedCode && err == nil:
+	case exit.OutOfMemory && err == nil && (exit.Code == killedCode || !isAgent):
+		// A check that lost a process gives no verdict: it may take a killed linter's silence for success.
 		return 0, errOutOfMemory
 	case exit.ScratchFull != nil:
 		return 0, &ending{outcome: api.Killed, reason: api.ReasonScratchLimit, detail: sentence(exit.ScratchFull)}
