@@ -87,7 +87,7 @@ func describe(t *testing.T, root string) string {
 
 func TestLayersApplyInOrder(t *testing.T) {
 	for want, layers := range map[string][]string{
-		"a=2 d/b=1":                  {"./ ./a=1 /d/b=1 null!", "a=2 d/"},
+		"a=2 d/b=1":                  {"./ ./a=1 /d/b=1 null! void=>null", "a=2 d/"},
 		"b=1":                        {"a=1 b=1 d/e/f=1", ".wh.a= .wh.d= .wh.absent= no/.wh.such="},
 		"d/e/new=2 d/late=2 other=1": {"d/old=1 d/e/old=1 other=1", "d/e/new=2 d/.wh..wh..opq= d/late=2"},
 		"a=2":                        {"a=1", "a=2 .wh.a="},

@@ -31,6 +31,8 @@ type tree struct {
 	buffer  []byte
 	// added has the hashes of the paths that the current layer has, and of the folders above them.
 	added map[uint64]bool
+	// dropped has the hashes of the paths that the current layer has as devices or FIFOs.
+	dropped map[uint64]bool
 }
 
 func openTree(folder string, reserve func(bytes int64) error) (*tree, error) {
@@ -72,7 +74,7 @@ func (t *tree) applyLayer(stored io.Reader, diffID string) error {
 		return err
 	}
 	defer plain.Close()
-	t.added = map[uint64]bool{}
+	t.added, t.dropped = map[uint64]bool{}, map[uint64]bool{}
 	return t.reader.ReadLayer(plain, diffID, t.apply)
 }
 
@@ -86,6 +88,15 @@ func (t *tree) apply(header *tar.Header, content io.Reader) error {
 	}
 	for name := header.Name; name != "." && !t.added[xxhash.Sum64String(name)]; name = path.Dir(name) {
 		t.added[xxhash.Sum64String(name)] = true
+	}
+	if header.Typeflag == tar.TypeLink && t.dropped[xxhash.Sum64String(header.Linkname)] {
+		header.Typeflag = tar.TypeFifo // so this name is dropped too
+	}
+	switch hash := xxhash.Sum64String(header.Name); header.Typeflag {
+	case tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
+		t.dropped[hash] = true
+	default:
+		delete(t.dropped, hash)
 	}
 	return t.put(header, content)
 }
