@@ -315,3 +315,6 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A gateway with no signer gave no reason](gateway-with-no-signer.md) | gateways | fixed |
 | [A parallel write could end a run that was following a search](parallel-write-fails-a-check.md) | workers | fixed |
 | [A run could commit after a request to its mount had panicked](commit-after-a-panic.md) | workers | fixed |
+| [Files with no name filled a worker's disk](nameless-files-fill-the-disk.md) | workers | partly fixed |
+| [A check passed after its tool was killed for memory](check-passes-after-a-kill.md) | workers | fixed |
+| [The Python package sent null fields that older gateways refuse](python-sends-null-fields.md) | upgrades | fixed |

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -60,7 +61,8 @@ type heldCalls struct {
 }
 
 // paceAllocations takes over a listener, and serves it until it is closed or its sandbox is gone.
-func paceAllocations(listener int, pace *allocationPace) (*os.File, error) {
+// It adds the bytes that it lets through to allocated.
+func paceAllocations(listener int, pace *allocationPace, allocated *atomic.Int64) (*os.File, error) {
 	if err := syscall.SetNonblock(listener, true); err != nil {
 		confine.CloseAll(listener)
 		return nil, os.NewSyscallError("fcntl", err)
@@ -75,6 +77,7 @@ func paceAllocations(listener int, pace *allocationPace) (*os.File, error) {
 				_ = calls.answer(verdict{id: call.id, errno: -int32(unix.EOPNOTSUPP)})
 			} else {
 				pace.admit(uint64(max(int64(bytes), 0)), func() error {
+					allocated.Add(max(int64(bytes), 0))
 					return calls.answer(verdict{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
 				})
 			}

@@ -128,7 +128,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
 	}
-	unwatch := s.watchTemporary(cancel)
+	unwatch := s.watchTemporary(r.disk, cancel)
 	result, err := s.run(ctx, command)
 	unwatch()
 	if !r.groups.Enabled() {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,6 +52,7 @@ type sandbox struct {
 	// heldCalls is nil until a program has called fallocate or sendmsg.
 	heldCalls *os.File
 	pace      *allocationPace
+	allocated atomic.Int64
 	// sockets are in the order of the Ready message.
 	sockets   []listeningSocket
 	createdAt time.Time

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
@@ -33,13 +34,10 @@ func (s *sandbox) dropTemporary() error {
 	return s.temporary.Recycle(!s.usedTemporary)
 }
 
-// watchTemporary has stop called if the temporary folders hold too much, until unwatch is called.
-func (s *sandbox) watchTemporary(stop func(why error)) (unwatch func()) {
-	if s.temporary == nil {
-		return func() {}
-	}
-	return s.temporary.Watch(&tempdisk.User{
+// watchTemporary has stop called if the command's files take too much of the disk, until unwatch is called.
+func (s *sandbox) watchTemporary(disk *tempdisk.Disk, stop func(why error)) (unwatch func()) {
+	return cmp.Or(s.temporary, disk.NoFolders()).Watch(&tempdisk.User{
 		Tenant: s.shape.tenant, Limit: int64(min(s.shape.limits.ScratchBytes, 1<<62)), Stop: stop,
-		Proc: fmt.Sprintf("/proc/%d/root/proc", s.initPID), CPU: s.group.Used,
+		Proc: fmt.Sprintf("/proc/%d/root/proc", s.initPID), CPU: s.group.Used, Allocated: s.allocated.Load,
 	})
 }

@@ -36,7 +36,11 @@ type User struct {
 	Stop func(why error)
 	// CPU, unless nil, returns its CPU time so far, or zero if that is unknown.
 	CPU func() time.Duration
+	// Allocated, unless nil, returns the bytes that it has asked of fallocate.
+	Allocated func() int64
 
+	// highestFree is the most room that the disk was seen to have since it began.
+	highestFree int64
 	// noneUnlinkedAt was its CPU time when it was last found to hold no file without a name.
 	noneUnlinkedAt time.Duration
 }
@@ -51,6 +55,8 @@ type tenant struct {
 	next      time.Time
 	// highestFree is the most room that the disk has had since the last time, and margin how much of that it may lose.
 	highestFree, margin int64
+	// held is what its commands were last found to hold.
+	held int64
 }
 
 // Watch applies the bounds to a command that uses the folders, until unwatch is called.
@@ -63,6 +69,7 @@ func (f *Folders) Watch(user *User) (unwatch func()) {
 		t = &tenant{users: map[*User]*Folders{}}
 		d.tenants[user.Tenant] = t
 	}
+	user.highestFree = d.lastFree
 	t.users[user], t.margin = f, min(t.margin, user.Limit)
 	return func() {
 		d.mu.Lock()
@@ -80,6 +87,14 @@ func (d *Disk) Enforce(now time.Time) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.lastFree = free
+	var heldByAll int64
+	for _, t := range d.tenants {
+		if len(t.users) == 0 {
+			t.held = 0
+		}
+		heldByAll += t.held
+	}
 	for _, t := range d.tenants {
 		t.highestFree = max(t.highestFree, free)
 		due := t.highestFree-free >= t.margin || !now.Before(t.next)
@@ -87,28 +102,30 @@ func (d *Disk) Enforce(now time.Time) {
 			continue
 		}
 		t.measuring, t.highestFree, t.margin = true, free, free
-		users := maps.Clone(t.users)
+		users, heldByOthers := maps.Clone(t.users), heldByAll-t.held
+		freeInodes := d.freeInodes()
 		d.measuring.Go(func() {
 			start := time.Now()
-			margin := bound(users, free)
+			held, margin := bound(users, free, heldByOthers, freeInodes)
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			t.measuring, t.margin = false, min(t.margin, margin)
+			t.measuring, t.held, t.margin = false, held, min(t.margin, margin)
 			rest := restPerWork * time.Duration(len(d.tenants)) * time.Since(start)
 			t.next = now.Add(min(max(rest, 2*time.Second), time.Minute))
 		})
 	}
 }
 
-// bound stops those of a tenant's commands that hold too much. It returns how much more the rest can write in all
-// before one of them could.
-func bound(users map[*User]*Folders, free int64) (margin int64) {
+// bound stops those of a tenant's commands that hold too much. It returns what the rest hold, and how much more they
+// can write in all before one of them could.
+func bound(users map[*User]*Folders, free, heldByOthers int64, freeInodes uint64) (total, margin int64) {
 	held := map[*User]int64{}
-	var total int64
 	margin = free / 4
 	for user, folders := range users {
 		u := folders.measure(user.Limit)
-		u.addUnlinkedOf(user)
+		if len(folders.Paths) > 0 {
+			u.addUnlinkedOf(user)
+		}
 		switch {
 		case u.bytes > user.Limit:
 			user.Stop(fmt.Errorf("%w: its --scratch limit is %s", ErrFull, humanize.IBytes(uint64(user.Limit))))
@@ -116,7 +133,8 @@ func bound(users map[*User]*Folders, free int64) (margin int64) {
 		case u.hidden && free < lowBytes:
 			user.Stop(fmt.Errorf("%w: some cannot be measured, and its worker's disk is nearly full", ErrFull))
 		default:
-			held[user], total = u.bytes, total+u.bytes
+			held[user] = u.weight(free, freeInodes)
+			total += held[user]
 			margin = min(margin, user.Limit-u.bytes)
 		}
 	}
@@ -128,6 +146,8 @@ func bound(users map[*User]*Folders, free int64) (margin int64) {
 		user.Stop(fmt.Errorf("%w: its tenant's runs held two thirds of the room on its worker's disk, "+
 			"and this was the largest", ErrFull))
 		total, free = total-held[user], free+held[user]
+		delete(held, user)
 	}
-	return max(min(margin, (heldPerFree*free-total)/(heldPerFree+1)), smallBytes)
+	boundWritten(slices.Collect(maps.Keys(held)), free, heldByOthers)
+	return total, max(min(margin, (heldPerFree*free-total)/(heldPerFree+1)), smallBytes)
 }

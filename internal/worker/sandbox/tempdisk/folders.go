@@ -25,14 +25,17 @@ type Disk struct {
 	dir  string
 	made atomic.Uint64
 	// fresh is what a new folder has.
-	fresh     attributes
-	freeBytes func() (int64, error)
-	measuring sync.WaitGroup
+	fresh      attributes
+	freeBytes  func() (int64, error)
+	freeInodes func() uint64
+	measuring  sync.WaitGroup
 	// spare has folders to use again instead of making and removing them.
 	spare chan *Folders
 
 	mu      sync.Mutex
 	tenants map[string]*tenant
+	// lastFree is the room that the disk had at the last look.
+	lastFree int64
 }
 
 // Open takes over a folder, whose path must be absolute, and deletes what an earlier worker left there.
@@ -43,10 +46,15 @@ func Open(dir string) (*Disk, error) {
 	if err := buildcache.Empty(dir); err != nil {
 		return nil, err
 	}
+	free, err := freeBytesAt(dir)
+	if err != nil {
+		return nil, err
+	}
 	fresh, err := attributesOf(dir)
 	return &Disk{
 		dir: dir, fresh: fresh, freeBytes: func() (int64, error) { return freeBytesAt(dir) },
-		spare: make(chan *Folders, maxSpare), tenants: map[string]*tenant{},
+		freeInodes: func() uint64 { return freeInodesAt(dir) },
+		spare:      make(chan *Folders, maxSpare), tenants: map[string]*tenant{}, lastFree: free,
 	}, err
 }
 
@@ -59,6 +67,9 @@ type Folders struct {
 	Paths []string
 	disk  *Disk
 }
+
+// NoFolders is for watching a command whose temporary folders are in memory. It can still write to its cache.
+func (d *Disk) NoFolders() *Folders { return &Folders{disk: d} }
 
 // NewFolders returns empty folders that belong to agents.
 func (d *Disk) NewFolders() (*Folders, error) {

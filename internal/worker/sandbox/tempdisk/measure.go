@@ -18,13 +18,15 @@ const (
 	// entryBytes is the least that a file or folder counts for, which bounds their number too.
 	entryBytes = 4096
 	blockBytes = 512
+	// bytesPerInode is the most room that one inode stands for.
+	bytesPerInode = 64 << 10
 	// maxDepth bounds the descriptors of one walk.
 	maxDepth = 128
 )
 
 // usage is the room that some files take. A file with several names counts once.
 type usage struct {
-	bytes int64
+	bytes, files int64
 	// hidden is set if a folder was too deep to look into, or closed to the worker.
 	hidden bool
 	inodes map[uint64]bool
@@ -39,6 +41,16 @@ func (u *usage) add(file *unix.Statx_t) {
 		u.inodes[file.Ino] = true
 	}
 	u.bytes += max(bytes, entryBytes)
+	u.files++
+}
+
+// weight returns the bytes that the files count for against a disk's room. That is more than their size if they are a
+// larger part of its free inodes, which are zero if it has no fixed number.
+func (u *usage) weight(freeBytes int64, freeInodes uint64) int64 {
+	if freeInodes == 0 {
+		return u.bytes
+	}
+	return max(u.bytes, u.files*int64(min(uint64(freeBytes)/freeInodes, bytesPerInode)))
 }
 
 // measure stops once it has counted more than most bytes. What vanishes meanwhile takes no room.
@@ -114,9 +126,15 @@ func (u *usage) addUnlinked(proc string) {
 	}
 }
 
+// freeInodesAt returns zero if it cannot tell.
+func freeInodesAt(path string) uint64 {
+	var disk unix.Statfs_t
+	_ = unix.Statfs(path, &disk)
+	return disk.Ffree
+}
+
 // freeBytesAt returns the room on a disk, which is little too if it is about to run out of inodes.
 func freeBytesAt(path string) (int64, error) {
-	const bytesPerInode = 64 << 10
 	var disk unix.Statfs_t
 	if err := unix.Statfs(path, &disk); err != nil {
 		return 0, err

@@ -1,0 +1,26 @@
+# Files with no name filled a worker's disk
+
+A cluster shared one ext4 file system of 1.4 GiB, and one tenant's run wrote to it until it was stopped.
+
+| how the run kept its files | before | now |
+| --- | --- | --- |
+| by name, or allocated, or deleted and open | killed | killed |
+| deleted, and kept by a mapping or in a socket | the disk stayed full | killed |
+| deleted and open, at a path too long for `readlink` | the disk stayed full | killed |
+| deleted and open in `/cache` | the disk stayed full, in 0.3 | killed |
+
+While it was full, the worker refused another tenant's runs.
+
+Searching more places cannot find every file: a blocked system call keeps one too. A kernel quota needs root or a prepared disk.
+So the worker now also compares two figures that need no search: the room that the disk has lost since a tenant's commands began, and what the kernel says they have written.
+Each bounds what they hold. The second is read only once the first is too high, so a healthy worker reads nothing more.
+
+The price is that a run which wrote and deleted four times the free room is killed if something other than scratch files fills the disk meanwhile.
+
+**Still open.** The kernel drops the count of a process that nobody waits for (`workers/nameless-files-fill-the-disk:unreaped`). A worker that is not root cannot read the count of one that is not dumpable, and tmpfs counts nothing.
+The `io` controller of cgroups v2 would keep the count.
+
+## Found beside it
+
+- A file counted as 4 KiB, and a free inode as 64 KiB. So a tenant could hold 32 of every 33 inodes, and not two thirds. Files now count by the larger of their two parts.
+- `down` kills a worker whose runs outlast five seconds, which left their `$HOME` on the disk. It now deletes those folders.
