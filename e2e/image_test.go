@@ -75,6 +75,7 @@ func TestRunsAndTenantsHaveTheirOwnImages(t *testing.T) {
 	const look = "command -v git; edition; echo $HOME ~/* * /var/tmp/* /usr/bin/*; (: >/bin/new) 2>/dev/null || echo read-only; edition >landed"
 	c.prints("pulled!\n/home/agent /home/agent/* * /var/tmp/* /usr/bin/*\nread-only\n", "run", "--image", "pulled", "--", "sh", "-c", look)
 	c.prints("pulled!\n", "cat", "landed")
+	c.prints("pulled!\n", "run", "--from", c.snapshot("branchyard snapshot", "--image", "pulled"), "--", "edition")
 	contains(t, c.exits(2, "run", "--image", "reds", "--", "edition").stderr, `no image "reds"`)
 	contains(t, c.exits(1, "tenant", "set", "default", "--image", "reds").stderr, `no image "reds"`)
 

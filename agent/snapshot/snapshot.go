@@ -5,6 +5,7 @@ package snapshot
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/access"
@@ -63,20 +65,14 @@ func resolve(name string) (string, error) {
 }
 
 // Pack writes a tar archive of the files, folders and links at or under some absolute paths.
-// It leaves out sockets and pipes, and whatever is removed meanwhile.
-func Pack(to io.Writer, paths []string) error {
-	p := packer{archive: tar.NewWriter(to), seen: map[string]bool{}}
+// It leaves out the exceptions, sockets and pipes, and whatever is removed meanwhile.
+func Pack(to io.Writer, paths []string, except ...string) error {
+	p := packer{archive: tar.NewWriter(to), seen: map[string]bool{}, firstNames: map[inode]string{}}
+	for _, path := range except {
+		p.seen[path] = true
+	}
 	for _, path := range paths {
-		err := filepath.Walk(path, func(path string, info fs.FileInfo, err error) error {
-			if err == nil {
-				err = p.add(path, info)
-			}
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		})
-		if err != nil {
+		if err := p.walk(path); err != nil {
 			return err
 		}
 	}
@@ -86,17 +82,68 @@ func Pack(to io.Writer, paths []string) error {
 type packer struct {
 	archive *tar.Writer
 	seen    map[string]bool
-	size    int64
+	// firstNames has the name under which each file with hard links was written.
+	firstNames map[inode]string
+	size       int64
 }
 
-func (p *packer) add(path string, info fs.FileInfo) (err error) {
-	const headerBytes = 2048 // with the exact time, and padding
+type inode struct{ device, number uint64 }
+
+// linkedInode identifies a regular file that has several names.
+func linkedInode(info fs.FileInfo) (inode, bool) {
+	stat := info.Sys().(*syscall.Stat_t)
+	return inode{uint64(stat.Dev), stat.Ino}, info.Mode().IsRegular() && stat.Nlink > 1
+}
+
+func (p *packer) walk(path string) error {
 	if p.seen[path] {
 		return nil
 	}
 	p.seen[path] = true
-	p.size += headerBytes + info.Size()
-	if err := limits.Check("the size of the folders to keep", p.size, limits.SnapshotBytes); err != nil {
+	info, err := os.Lstat(path)
+	if err == nil {
+		err = p.addTree(path, info)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// addTree lends the owner any permission that it lacks to read a file or folder.
+func (p *packer) addTree(path string, info fs.FileInfo) (err error) {
+	needed := map[fs.FileMode]fs.FileMode{0: 0o400, fs.ModeDir: 0o500}[info.Mode().Type()]
+	if info.Mode()&needed != needed {
+		if err := os.Chmod(path, info.Mode()|needed); err != nil {
+			return err
+		}
+		defer func() { err = cmp.Or(err, os.Chmod(path, info.Mode())) }()
+	}
+	if err := p.add(path, info); err != nil || !info.IsDir() {
+		return err
+	}
+	children, err := os.ReadDir(path)
+	for i := 0; err == nil && i < len(children); i++ {
+		err = p.walk(filepath.Join(path, children[i].Name()))
+	}
+	return err
+}
+
+func (p *packer) count(bytes int64) error {
+	p.size += bytes
+	return limits.Check("the size of the folders to keep", p.size, limits.SnapshotBytes)
+}
+
+func (p *packer) add(path string, info fs.FileInfo) (err error) {
+	const headerBytes = 2048 // with the exact time, and padding
+	if err := p.count(headerBytes); err != nil {
+		return err
+	}
+	file, isLinked := linkedInode(info)
+	if first := p.firstNames[file]; isLinked && first != "" {
+		return p.archive.WriteHeader(&tar.Header{Typeflag: tar.TypeLink, Name: path[1:], Linkname: first})
+	}
+	if err := p.count(info.Size()); err != nil {
 		return err
 	}
 	header := &tar.Header{Name: path[1:], Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
@@ -119,6 +166,9 @@ func (p *packer) add(path string, info fs.FileInfo) (err error) {
 	if err := p.archive.WriteHeader(header); err != nil {
 		return err
 	}
+	if isLinked {
+		p.firstNames[file] = header.Name
+	}
 	_, err = p.archive.Write(content)
 	return err
 }
@@ -134,7 +184,7 @@ func Unpack(from io.Reader, root string) error {
 		} else if err != nil {
 			return err
 		}
-		if err := unpackEntry(archive, header, filepath.Join(root, header.Name)); err != nil {
+		if err := unpackEntry(archive, header, root); err != nil {
 			return err
 		}
 		if header.Typeflag == tar.TypeDir && !slices.Contains(ScratchFolders, "/"+header.Name) {
@@ -149,7 +199,8 @@ func Unpack(from io.Reader, root string) error {
 	return nil
 }
 
-func unpackEntry(content io.Reader, header *tar.Header, path string) error {
+func unpackEntry(content io.Reader, header *tar.Header, root string) error {
+	path := filepath.Join(root, header.Name)
 	if header.Typeflag == tar.TypeDir {
 		return os.MkdirAll(path, 0o755)
 	}
@@ -161,6 +212,9 @@ func unpackEntry(content io.Reader, header *tar.Header, path string) error {
 	}
 	if header.Typeflag == tar.TypeSymlink {
 		return os.Symlink(header.Linkname, path)
+	}
+	if header.Typeflag == tar.TypeLink {
+		return os.Link(filepath.Join(root, header.Linkname), path)
 	}
 	file, err := os.Create(path)
 	if err != nil {

@@ -96,16 +96,22 @@ func newBranchExtend() *cobra.Command {
 // newScratch returns the commands with which a worker has a sandbox save and restore its own folders.
 func newScratch() *cobra.Command {
 	command := &cobra.Command{Use: "scratch", Hidden: true}
-	command.AddCommand(
-		&cobra.Command{Use: "pack", Hidden: true, Args: cobra.NoArgs, RunE: packScratch},
+	pack := &cobra.Command{Use: "pack", Hidden: true, Args: cobra.NoArgs}
+	whole := pack.Flags().Bool("whole", true, "include /tmp and ~/.cache")
+	pack.RunE = func(command *cobra.Command, _ []string) error { return packScratch(command, *whole) }
+	command.AddCommand(pack,
 		&cobra.Command{Use: "restore [COMMAND [ARG...]]", Hidden: true, DisableFlagParsing: true, RunE: restoreScratch})
 	return command
 }
 
-func packScratch(command *cobra.Command, _ []string) error {
+func packScratch(command *cobra.Command, whole bool) error {
+	var except []string
+	if !whole {
+		except = []string{"/tmp", "/home/agent/.cache"}
+	}
 	return withOwnBranch(command, "", func(*agent.Client) error {
 		out := bufio.NewWriterSize(os.Stdout, 64<<10)
-		return errors.Join(snapshot.Pack(out, snapshot.ScratchFolders), out.Flush())
+		return errors.Join(snapshot.Pack(out, snapshot.ScratchFolders, except...), out.Flush())
 	})
 }
 

@@ -318,3 +318,6 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Files with no name filled a worker's disk](nameless-files-fill-the-disk.md) | workers | partly fixed |
 | [A check passed after its tool was killed for memory](check-passes-after-a-kill.md) | workers | fixed |
 | [The Python package sent null fields that older gateways refuse](python-sends-null-fields.md) | upgrades | fixed |
+| [Git's work did not outlast snapshots and moves](git-lost-in-snapshots.md) | snapshots | fixed |
+| [One odd file in /tmp cost a moved branch its $HOME](move-loses-home.md) | snapshots | fixed |
+| [A follower skipped output after a move](follower-skips-after-move.md) | snapshots | fixed |

@@ -126,7 +126,8 @@ func (m runMachine) Run(ctx context.Context, command *lifecycle.Command) (lifecy
 	if err := clock.Sleep(s.Between(0, world.Pick(s.World, time.Second, 12*time.Second))); err != nil {
 		return lifecycle.Exit{}, err
 	}
-	if command.Open != nil && s.Chance(0.6) && command.Open.Move(witness, nil, s.sendMove) == nil {
+	pack := func(bool) []byte { return witness }
+	if command.Open != nil && s.Chance(0.6) && command.Open.Move(pack, nil, s.sendMove) == nil {
 		s.Events[BranchMoved]++
 		return lifecycle.Exit{Code: 1}, nil
 	}

@@ -92,7 +92,7 @@ func (b *Branch) mergeIntoHead() (err error) {
 func (b *Branch) mayInherit(saved *pb.SavedBranch) error {
 	for _, e := range saved.Entries {
 		isFile := e.File != nil || e.Base.GetKind() == pb.Entry_FILE
-		shown := e.WasVisible || e.NamesRead
+		shown := (e.WasVisible || e.NamesRead) && !isOwnGitEntry(e)
 		if shown && e.Path != "" && (!b.rules.CanSee(e.Path) || isFile && !b.rules.CanRead(e.Path)) {
 			return b.forbid("start from a snapshot that read", e.Path)
 		}
@@ -111,6 +111,16 @@ func (b *Branch) mayInherit(saved *pb.SavedBranch) error {
 		}
 	}
 	return b.spend(int(saved.CountedReads), "more than this run may")
+}
+
+// isOwnGitEntry reports whether a saved path is under GitDir, and is none of the workspace's.
+func isOwnGitEntry(e *pb.SavedEntry) bool {
+	return access.Within(e.Path, GitDir) && e.Base.GetKind() == missing.Kind
+}
+
+// DropGitDir takes the repository out of a saved branch.
+func DropGitDir(saved *pb.SavedBranch) {
+	saved.Entries = slices.DeleteFunc(saved.Entries, isOwnGitEntry)
 }
 
 func (b *Branch) load(saved *pb.SavedBranch) error {

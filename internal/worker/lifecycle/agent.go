@@ -38,7 +38,7 @@ func (s *session) runAgent() error {
 		}
 		return exited(code)
 	case len(s.spec.Command) > 0:
-		code, err := s.runCommand(s.spec.Command, s.spec.Env, s.spec.Stdin, true)
+		code, err := s.runCommand(s.spec.Command, s.sandboxSpec().Env, s.spec.Stdin, true)
 		if err != nil || code == 0 {
 			return err
 		}
@@ -92,7 +92,9 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	}
 	command.HasScratch = len(s.start.scratch) > 0
 	if command.Mount != nil {
-		s.addRepository(command.Socket)
+		if err := s.addRepository(command.Socket); err != nil {
+			return 0, err
+		}
 	}
 	if s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command) {
 		command.Open, command.Socket = &Open{s}, openSocket{socket{s.branch, s}}

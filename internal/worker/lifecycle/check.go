@@ -43,7 +43,7 @@ func (s *session) checksToRun() ([]check, error) {
 	}
 	own, required := s.checks()
 	return slices.DeleteFunc(append(checks,
-		check{what: "The check", argv: own, env: s.spec.Env, own: true},
+		check{what: "The check", argv: own, env: s.sandboxSpec().Env, own: true},
 		// It runs last and without the caller's environment, so that the caller can neither undo nor sway it.
 		check{what: "The tenant's required check", argv: required},
 	), func(c check) bool { return len(c.argv) == 0 }), err
@@ -54,7 +54,7 @@ func (s *session) asked() *api.RunSpec {
 	if s.imposed {
 		return nil
 	}
-	return s.spec
+	return s.sandboxSpec()
 }
 
 // image names the root of a command's sandbox, or is empty.

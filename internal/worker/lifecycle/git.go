@@ -1,15 +1,21 @@
 package lifecycle
 
 import (
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // addRepository gives the session's branch its git repository, unless it has one. The socket is the next command's.
-func (s *session) addRepository(socket Socket) {
+func (s *session) addRepository(socket Socket) error {
 	if s.repository != nil || s.host.GitCache == nil {
-		return
+		return nil
 	}
 	options := gitrepo.Options{
 		Branch: s.branch, Stores: s.host.Stores, Cache: s.host.GitCache, Memory: s.host.Memory.For(s.spec.Tenant),
@@ -21,6 +27,50 @@ func (s *session) addRepository(socket Socket) {
 	}
 	s.repository = gitrepo.New(s.ctx, options)
 	s.branch.SetRepository(s.repository)
+	saved := s.start.repository
+	if saved == nil {
+		return nil
+	}
+	s.start.repository = nil
+	defer s.watch.pause()()
+	return s.checkCollected(s.repository.Restore(saved))
+}
+
+// saveBranch adds the branch to a snapshot. withGit asks for its repository too, if that has been used.
+func (s *session) saveBranch(to *pb.SavedRun, keep []string, withGit bool, afford func(int64) error) error {
+	save := func(repository *pb.SavedRepository) (err error) {
+		if repository != nil {
+			repository.Readable = slices.Concat(readablePrefixes(s.tenant), readablePrefixes(s.currentTenant()))
+			keep = append(slices.Clip(keep), branch.GitDir)
+		}
+		to.Repository = repository
+		to.Branch, err = s.branch.Save(keep, func(size int64) error { return afford(size + int64(repository.SizeVT())) })
+		return err
+	}
+	if s.repository == nil || !withGit {
+		return save(nil)
+	}
+	return s.repository.Save(save)
+}
+
+func readablePrefixes(tenant *api.Tenant) []string {
+	if len(tenant.ReadPrefixes) == 0 {
+		return []string{""}
+	}
+	return slices.Concat(tenant.ReadPrefixes, tenant.WritePrefixes)
+}
+
+// screenRepository takes a snapshot's repository away if it may name anything that the tenant can no longer read.
+func (s *session) screenRepository(saved *pb.SavedRun) {
+	rules := access.Rules{Tenant: s.currentTenant()}
+	isLost := func(prefix string) bool { return !rules.CanRead(strings.Trim(prefix, "/")) }
+	if slices.ContainsFunc(saved.Repository.GetReadable(), isLost) {
+		s.notice("git's commits, index and stash were dropped, because the tenant may now read less")
+		saved.Repository = nil
+	}
+	if saved.Repository == nil {
+		branch.DropGitDir(saved.Branch)
+	}
 }
 
 // Git answers a call of the sandbox's git.

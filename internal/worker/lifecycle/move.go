@@ -5,8 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -50,12 +54,18 @@ func (r *Run) Extend(ctx context.Context, more time.Duration) (time.Duration, er
 }
 
 // Move offers the branch to another worker through send. If it returns nil the run has moved, and ends here.
-// scratch is nil if the sandbox's own folders could not be saved. No commit may be under way.
-func (o *Open) Move(scratch []byte, calls *pb.SavedCalls, send func(*pb.Execute) error) error {
+// No commit may be under way.
+func (o *Open) Move(pack Packer, calls *pb.SavedCalls, send func(*pb.Execute) error) error {
 	s := o.session
 	defer s.watch.pause()()
+	moved := false
+	defer func() {
+		if !moved {
+			s.Output.release()
+		}
+	}()
 	from := s.currentAttempt()
-	snapshot, err := s.storeForMove(scratch, calls)
+	snapshot, err := s.storeForMove(pack, calls)
 	if err != nil {
 		return err
 	}
@@ -69,30 +79,53 @@ func (o *Open) Move(scratch []byte, calls *pb.SavedCalls, send func(*pb.Execute)
 	// Whatever send says, only the leader knows who has the run.
 	err = s.amend(s.lease, &pb.Amend{ClosedMove: move.Number})
 	if _, ended := errors.AsType[*over](err); ended || errors.Is(err, errFenced) || s.lease.Err() != nil {
+		moved = true
 		s.kill(errMoved)
 		return nil
 	}
 	return cmp.Or(err, sending, errNotTaken)
 }
 
-// storeForMove leaves out as little scratch as it must to fit.
-func (s *session) storeForMove(scratch []byte, calls *pb.SavedCalls) (id string, err error) {
-	everything, lost := []string{""}, "Its processes"
-	saved, release, err := s.save(scratch, everything)
-	if errors.Is(err, limits.ErrExceeded) {
-		lost += ", and the files that .gitignore ignores,"
-		saved, release, err = s.save(scratch, nil)
+// A Packer returns an archive of the sandbox's own folders, or nil if there can be none. Unless whole is set, it
+// leaves out /tmp and ~/.cache.
+type Packer func(whole bool) []byte
+
+// saveForMove leaves out as little scratch as it must to fit, and names that. What a build can make again goes first.
+func (s *session) saveForMove(pack Packer) (saved *pb.SavedRun, release func(), lost []string, err error) {
+	const ignored, temporary, home = "the files that .gitignore ignores", "/tmp, ~/.cache", "/tmp, $HOME"
+	whole, homeOnly := pack(true), sync.OnceValue(func() []byte { return pack(false) })
+	for _, lost = range [][]string{
+		nil, {ignored}, {temporary}, {temporary, ignored}, {home}, {home, ignored}, {home, branch.GitDir, ignored},
+	} {
+		scratch, keep := whole, []string{""}
+		if slices.Contains(lost, temporary) {
+			scratch = homeOnly()
+		}
+		if slices.Contains(lost, home) {
+			scratch = nil
+		} else if scratch == nil {
+			continue
+		}
+		if slices.Contains(lost, ignored) {
+			keep = nil
+		}
+		saved, release, err = s.save(scratch, keep, !slices.Contains(lost, branch.GitDir))
+		if !errors.Is(err, limits.ErrExceeded) {
+			break
+		}
 	}
-	if errors.Is(err, limits.ErrExceeded) {
-		saved, release, err = s.save(nil, nil)
-	}
+	return saved, release, lost, err
+}
+
+func (s *session) storeForMove(pack Packer, calls *pb.SavedCalls) (id string, err error) {
+	saved, release, lost, err := s.saveForMove(pack)
 	if err != nil {
 		return "", err
 	}
 	defer release()
-	notice := fmt.Sprintf("the branch has moved, because %s was stopping. %s were lost.", s.host.Name, lost)
-	if saved.Scratch == nil {
-		notice += " So were /tmp and $HOME."
+	notice := fmt.Sprintf("the branch has moved, because %s was stopping. Its processes were lost.", s.host.Name)
+	if len(lost) > 0 {
+		notice += " So were these, which could not be saved: " + strings.Join(lost, ", ") + "."
 	}
 	saved.Move = &pb.SavedMove{
 		ElapsedNs: int64(s.watch.elapsed()), WaitedNs: s.tally.waited.Load(), CpuNs: s.tally.cpu.Load(),
@@ -142,9 +175,18 @@ func (w *watch) add(used time.Duration) {
 	w.used += used
 }
 
+// release shows followers what was written since save.
+func (o *Output) release() {
+	o.mu.Lock()
+	defer o.wakeAndUnlock()
+	o.savedFrames = nil
+}
+
+// save hides any later frames until release, because another worker may give their numbers to its own.
 func (o *Output) save(move *pb.SavedMove) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.savedFrames = new(len(o.start.frames))
 	move.Start, move.End = (&pb.Output{Frames: o.start.frames}).CloneVT(), (&pb.Output{Frames: o.end.frames}).CloneVT()
 	move.OutputDropped = o.dropped
 }

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -36,7 +37,20 @@ type Output struct {
 	closed  bool
 	wake    func()
 	catchUp func() // has the latest program's pipes emptied into this
+	// savedFrames is set while a move has that many of the start. They cannot grow, and no others are shown.
+	savedFrames *int
 }
+
+// visible returns the frames that followers may be shown.
+func (o *Output) visible() []*pb.Output_Frame {
+	if o.savedFrames != nil {
+		return o.start.frames[:*o.savedFrames]
+	}
+	return o.start.frames
+}
+
+// fixed returns how many frames of the start cannot grow.
+func (o *Output) fixed() int { return *cmp.Or(o.savedFrames, &o.shown) }
 
 func (o *Output) hide(hidden secrets.Set) { o.secrets = hidden }
 
@@ -95,7 +109,7 @@ func (o *Output) deliver(result []byte) {
 		return
 	}
 	for part := range slices.Chunk(result, tailBytes) {
-		o.start.append(false, o.attempt, part, o.shown)
+		o.start.append(false, o.attempt, part, o.fixed())
 	}
 }
 
@@ -104,7 +118,7 @@ func (o *Output) add(stderr bool, p []byte) {
 		return
 	}
 	fits := min(len(p), max(startBytes-o.start.size, 0))
-	o.start.append(stderr, o.attempt, p[:fits], o.shown)
+	o.start.append(stderr, o.attempt, p[:fits], o.fixed())
 	o.end.append(stderr, o.attempt, p[fits:], 0)
 	if o.end.size <= endBytes {
 		return
@@ -113,14 +127,14 @@ func (o *Output) add(stderr bool, p []byte) {
 	if !o.dropped {
 		const notice = "\nbranchyard: the output has passed its limit of %d MiB. Some is dropped here, " +
 			"and its last %d MiB follows when the run ends\n"
-		o.start.append(true, o.attempt, fmt.Appendf(nil, notice, limits.OutputSize>>20, endBytes>>20), o.shown)
+		o.start.append(true, o.attempt, fmt.Appendf(nil, notice, limits.OutputSize>>20, endBytes>>20), o.fixed())
 		o.dropped = true
 	}
 }
 
 func (o *Output) wakeAndUnlock() {
 	var wake func()
-	if o.closed || o.shown < len(o.start.frames) {
+	if o.closed || o.shown < len(o.visible()) {
 		wake, o.wake = o.wake, nil
 	}
 	o.mu.Unlock()
@@ -140,7 +154,7 @@ func (o *Output) close() {
 func (o *Output) Frames(from int, wake func()) *pb.Output {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	frames := o.start.frames
+	frames := o.visible()
 	from = min(from, len(frames))
 	if from == len(frames) && !o.closed && wake != nil {
 		o.shown, o.wake = from, wake

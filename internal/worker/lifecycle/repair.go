@@ -141,7 +141,7 @@ func (s *session) repairWithCommand(stale []agent.Stale) error {
 		}
 		fmt.Fprintf(&report, "# %s was changed at version %d by run %s\n%s", path, item.Version, item.Run, item.Diff)
 	}
-	env := append([]string{staleVariable + "=" + strings.TrimSuffix(paths.String(), "\n")}, s.spec.Env...)
+	env := append([]string{staleVariable + "=" + strings.TrimSuffix(paths.String(), "\n")}, s.sandboxSpec().Env...)
 	s.repairedByCommand = !slices.Equal(s.spec.RepairCommand, s.spec.Command)
 	code, err := s.runCommand(s.spec.RepairCommand, env, []byte(report.String()), true)
 	if err != nil || code == 0 {

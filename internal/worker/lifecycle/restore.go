@@ -26,6 +26,8 @@ type origin struct {
 // start is what a session keeps of the snapshot that it began with.
 type start struct {
 	scratch []byte
+	// repository is set until the branch is mounted.
+	repository *pb.SavedRepository
 	// stale says that some of the snapshot's reads had changed already.
 	stale bool
 	// move is set until an open branch that has moved here has its first supervisor.
@@ -77,14 +79,19 @@ func (s *session) restore() error {
 		err = s.startFrom(saved, former)
 	}
 	s.repay()
-	if errors.Is(err, storeclient.ErrCollected) {
-		s.kill(collectedSnapshot(id)) // it outranks the failure of the branch
-	}
 	if err != nil {
-		return err
+		return s.checkCollected(err)
 	}
 	s.adopt(saved)
 	return s.borrow(int64(len(saved.Scratch)))
+}
+
+// checkCollected returns an error of restoring, after ending the run if it says that the snapshot is gone.
+func (s *session) checkCollected(err error) error {
+	if errors.Is(err, storeclient.ErrCollected) {
+		s.kill(collectedSnapshot(s.origin.current)) // it outranks the failure of the branch
+	}
+	return err
 }
 
 func cannotStart(format string, arguments ...any) *ending {
@@ -118,6 +125,7 @@ func (s *session) fetchSnapshot(id string) (*pb.SavedRun, error) {
 	if err := saved.UnmarshalVT(encoded); err != nil || saved.Format != savedFormat {
 		return nil, cannotStart("Snapshot %q is in a format that this worker cannot read.", id)
 	}
+	s.screenRepository(saved)
 	return saved, nil
 }
 
@@ -182,6 +190,8 @@ func (s *session) resumeAfterLoss(saved *pb.SavedRun, fetching error) error {
 // adopt takes all that a snapshot has beside its branch.
 func (s *session) adopt(saved *pb.SavedRun) {
 	s.start.scratch, s.origin.repairs, s.refreshed = saved.Scratch, saved.Repairs, saved.Refreshes
+	s.start.repository = saved.Repository
+	s.inheritedSpec.Store(inheritSandbox(s.spec, saved.Sandbox))
 	s.ownMessage.Store(saved.Message)
 	s.author.Store(saved.Author)
 	s.readHistory.Store(saved.ReadHistory)

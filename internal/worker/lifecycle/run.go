@@ -56,8 +56,9 @@ type Run struct {
 	chunks        atomic.Uint32 // logged so far
 	family        family
 	snapshotIDs   snapshotIDs
-	moves         atomic.Uint32 // tried so far, on any worker
-	extendedLimit atomic.Int64  // the time limit, once it has been extended
+	moves         atomic.Uint32               // tried so far, on any worker
+	extendedLimit atomic.Int64                // the time limit, once it has been extended
+	inheritedSpec atomic.Pointer[api.RunSpec] // see sandboxSpec
 
 	// Only whoever drives the run uses the rest.
 	footprint reservation.Footprint

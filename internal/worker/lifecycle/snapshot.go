@@ -45,7 +45,7 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 		return "", errNoSnapshot
 	}
 	s.family.join(s.snapshotIDs.next()) // before the branch can be sealed, so that the commit has the marker
-	saved, release, err := s.save(scratch, keep)
+	saved, release, err := s.save(scratch, keep, true)
 	if err != nil {
 		return "", err
 	}
@@ -73,7 +73,7 @@ var errNoSnapshot = fmt.Errorf("neither a check nor an apply can take a snapshot
 func (checkSocket) SaveSnapshot([]byte, []string) (string, error) { return "", errNoSnapshot }
 
 // save returns what a snapshot holds. It borrows the worker's memory for that until release is called.
-func (s *session) save(scratch []byte, keep []string) (saved *pb.SavedRun, release func(), err error) {
+func (s *session) save(scratch []byte, keep []string, withGit bool) (saved *pb.SavedRun, release func(), err error) {
 	s.steering.Lock()
 	defer s.steering.Unlock()
 	var borrowed int64
@@ -95,12 +95,14 @@ func (s *session) save(scratch []byte, keep []string) (saved *pb.SavedRun, relea
 		Repairs: s.repairs + s.origin.repairs, Refreshes: s.refreshed,
 		Undelivered: branch.SaveStale(s.deliveries.again().Stale...),
 	}
+	saved.Sandbox = inheritSandbox(&api.RunSpec{}, s.sandboxSpec())
+	s.takeGitMessage()
 	saved.Message, _ = s.ownMessage.Load().(string)
 	saved.Author, _ = s.author.Load().(string)
 	if stale := s.stale.Load(); stale != nil {
 		saved.Stale = branch.SaveStale(*stale...)
 	}
-	if saved.Branch, err = s.branch.Save(keep, afford); err != nil {
+	if err = s.saveBranch(saved, keep, withGit, afford); err != nil {
 		release()
 		return nil, nil, err
 	}
@@ -119,8 +121,12 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 	if err != nil {
 		return "", 0, err
 	}
+	oldest := saved.Branch.Version
+	if saved.Repository != nil {
+		oldest = min(oldest, saved.Repository.Head)
+	}
 	finish := &pb.Finish{Receipt: &api.Receipt{
-		Outcome: api.Aborted, Reason: api.ReasonSnapshot, Fork: saved.Branch.Version, Bookkeeping: true,
+		Outcome: api.Aborted, Reason: api.ReasonSnapshot, Fork: oldest, Bookkeeping: true,
 		Detail: fmt.Sprintf("It is a snapshot of run %s. Start from it with `branchyard run --from`.", s.spec.Id),
 	}}
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}

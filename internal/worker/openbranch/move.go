@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -55,7 +56,8 @@ func (b *Branch) leave(l *link) bool {
 	}
 	asked, calls := b.move, b.saveCalls()
 	b.moving = true
-	b.unlocked(func() { asked.err = l.open.Move(b.packScratch(l), calls, asked.send) })
+	pack := func(whole bool) []byte { return b.packScratch(l, whole) }
+	b.unlocked(func() { asked.err = l.open.Move(pack, calls, asked.send) })
 	b.move, b.moving, asked.done = nil, asked.err == nil, true
 	b.notify()
 	return b.moving
@@ -106,15 +108,16 @@ func (b *Branch) arrive(move *pb.SavedMove) {
 	b.moving, b.moveNotice = false, move.Notice
 }
 
-// packScratch returns an archive of the sandbox's own folders, or nil if there can be none.
-func (b *Branch) packScratch(l *link) []byte {
+// packScratch is a lifecycle.Packer.
+func (b *Branch) packScratch(l *link, whole bool) []byte {
 	var archive bytes.Buffer
 	collect := writerFunc(func(data []byte) {
 		if archive.Len() <= limits.SnapshotBytes {
 			archive.Write(data)
 		}
 	})
-	if !b.runOwn(l, collect, "scratch", "pack") || archive.Len() > limits.SnapshotBytes {
+	packed := b.runOwn(l, collect, "scratch", "pack", "--whole="+strconv.FormatBool(whole))
+	if !packed || archive.Len() > limits.SnapshotBytes {
 		return nil
 	}
 	return archive.Bytes()

@@ -44,7 +44,11 @@ type SavedRun struct {
 	// Results of refreshes that the agent has not acknowledged.
 	Undelivered []*SavedStale `protobuf:"bytes,139,rep,name=undelivered,proto3" json:"undelivered,omitempty"`
 	// Set if it was taken to move an open branch.
-	Move          *SavedMove `protobuf:"bytes,140,opt,name=move,proto3" json:"move,omitempty"`
+	Move *SavedMove `protobuf:"bytes,140,opt,name=move,proto3" json:"move,omitempty"`
+	// Set if the branch has the files under .git.
+	Repository *SavedRepository `protobuf:"bytes,141,opt,name=repository,proto3" json:"repository,omitempty"`
+	// Only the run's image, limits and environment.
+	Sandbox       *api.RunSpec `protobuf:"bytes,142,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +167,106 @@ func (x *SavedRun) GetMove() *SavedMove {
 	return nil
 }
 
+func (x *SavedRun) GetRepository() *SavedRepository {
+	if x != nil {
+		return x.Repository
+	}
+	return nil
+}
+
+func (x *SavedRun) GetSandbox() *api.RunSpec {
+	if x != nil {
+		return x.Sandbox
+	}
+	return nil
+}
+
+// SavedRepository is what the files under .git refer to. The fields are those of package gitrepo.
+type SavedRepository struct {
+	state      protoimpl.MessageState    `protogen:"open.v1"`
+	Base       uint64                    `protobuf:"varint,1,opt,name=base,proto3" json:"base,omitempty"`
+	Head       uint64                    `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	Commits    []*SavedRepository_Commit `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
+	Cone       []string                  `protobuf:"bytes,4,rep,name=cone,proto3" json:"cone,omitempty"`
+	Superseded [][]byte                  `protobuf:"bytes,5,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	// The prefixes that the tenant could read, so all that the repository may name.
+	Readable      []string `protobuf:"bytes,6,rep,name=readable,proto3" json:"readable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRepository) Reset() {
+	*x = SavedRepository{}
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRepository) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRepository) ProtoMessage() {}
+
+func (x *SavedRepository) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRepository.ProtoReflect.Descriptor instead.
+func (*SavedRepository) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SavedRepository) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *SavedRepository) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *SavedRepository) GetCommits() []*SavedRepository_Commit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetCone() []string {
+	if x != nil {
+		return x.Cone
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetSuperseded() [][]byte {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetReadable() []string {
+	if x != nil {
+		return x.Readable
+	}
+	return nil
+}
+
 // SavedBranch is all that a branch has read and changed. The fields are those of package branch.
 type SavedBranch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +295,7 @@ type SavedBranch struct {
 
 func (x *SavedBranch) Reset() {
 	*x = SavedBranch{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +307,7 @@ func (x *SavedBranch) String() string {
 func (*SavedBranch) ProtoMessage() {}
 
 func (x *SavedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +320,7 @@ func (x *SavedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBranch.ProtoReflect.Descriptor instead.
 func (*SavedBranch) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{1}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SavedBranch) GetVersion() uint64 {
@@ -352,7 +456,7 @@ type SavedEntry struct {
 
 func (x *SavedEntry) Reset() {
 	*x = SavedEntry{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +468,7 @@ func (x *SavedEntry) String() string {
 func (*SavedEntry) ProtoMessage() {}
 
 func (x *SavedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +481,7 @@ func (x *SavedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedEntry.ProtoReflect.Descriptor instead.
 func (*SavedEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SavedEntry) GetPath() string {
@@ -529,7 +633,7 @@ type SavedFile struct {
 
 func (x *SavedFile) Reset() {
 	*x = SavedFile{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +645,7 @@ func (x *SavedFile) String() string {
 func (*SavedFile) ProtoMessage() {}
 
 func (x *SavedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +658,7 @@ func (x *SavedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFile.ProtoReflect.Descriptor instead.
 func (*SavedFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedFile) GetMode() uint32 {
@@ -618,7 +722,7 @@ type SavedSearch struct {
 
 func (x *SavedSearch) Reset() {
 	*x = SavedSearch{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +734,7 @@ func (x *SavedSearch) String() string {
 func (*SavedSearch) ProtoMessage() {}
 
 func (x *SavedSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +747,7 @@ func (x *SavedSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch.ProtoReflect.Descriptor instead.
 func (*SavedSearch) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedSearch) GetSpec() *Search {
@@ -678,7 +782,7 @@ type SavedDebt struct {
 
 func (x *SavedDebt) Reset() {
 	*x = SavedDebt{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +794,7 @@ func (x *SavedDebt) String() string {
 func (*SavedDebt) ProtoMessage() {}
 
 func (x *SavedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +807,7 @@ func (x *SavedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDebt.ProtoReflect.Descriptor instead.
 func (*SavedDebt) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SavedDebt) GetStale() *SavedStale {
@@ -735,7 +839,7 @@ type SavedStale struct {
 
 func (x *SavedStale) Reset() {
 	*x = SavedStale{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +851,7 @@ func (x *SavedStale) String() string {
 func (*SavedStale) ProtoMessage() {}
 
 func (x *SavedStale) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +864,7 @@ func (x *SavedStale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedStale.ProtoReflect.Descriptor instead.
 func (*SavedStale) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedStale) GetPath() string {
@@ -824,7 +928,7 @@ type SavedMove struct {
 
 func (x *SavedMove) Reset() {
 	*x = SavedMove{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +940,7 @@ func (x *SavedMove) String() string {
 func (*SavedMove) ProtoMessage() {}
 
 func (x *SavedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +953,7 @@ func (x *SavedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMove.ProtoReflect.Descriptor instead.
 func (*SavedMove) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SavedMove) GetStart() *Output {
@@ -926,7 +1030,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1042,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1055,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedCalls) GetCommands() []*SavedCalls_Command {
@@ -1003,6 +1107,91 @@ func (x *SavedCalls) GetExtensions() map[string]uint32 {
 	return nil
 }
 
+type SavedRepository_Commit struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Id           []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Content      []byte                 `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	ImportedTree []byte                 `protobuf:"bytes,4,opt,name=imported_tree,json=importedTree,proto3" json:"imported_tree,omitempty"`
+	// It changed something under each of these directories, or if it is in bulk, under any.
+	Dirs          []string `protobuf:"bytes,5,rep,name=dirs,proto3" json:"dirs,omitempty"`
+	Bulk          bool     `protobuf:"varint,6,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRepository_Commit) Reset() {
+	*x = SavedRepository_Commit{}
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRepository_Commit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRepository_Commit) ProtoMessage() {}
+
+func (x *SavedRepository_Commit) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRepository_Commit.ProtoReflect.Descriptor instead.
+func (*SavedRepository_Commit) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *SavedRepository_Commit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SavedRepository_Commit) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SavedRepository_Commit) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *SavedRepository_Commit) GetImportedTree() []byte {
+	if x != nil {
+		return x.ImportedTree
+	}
+	return nil
+}
+
+func (x *SavedRepository_Commit) GetDirs() []string {
+	if x != nil {
+		return x.Dirs
+	}
+	return nil
+}
+
+func (x *SavedRepository_Commit) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
 type SavedSearch_OwnPath struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1014,7 +1203,7 @@ type SavedSearch_OwnPath struct {
 
 func (x *SavedSearch_OwnPath) Reset() {
 	*x = SavedSearch_OwnPath{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1215,7 @@ func (x *SavedSearch_OwnPath) String() string {
 func (*SavedSearch_OwnPath) ProtoMessage() {}
 
 func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1228,7 @@ func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch_OwnPath.ProtoReflect.Descriptor instead.
 func (*SavedSearch_OwnPath) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{4, 0}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *SavedSearch_OwnPath) GetPath() string {
@@ -1076,7 +1265,7 @@ type SavedCalls_Command struct {
 
 func (x *SavedCalls_Command) Reset() {
 	*x = SavedCalls_Command{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1277,7 @@ func (x *SavedCalls_Command) String() string {
 func (*SavedCalls_Command) ProtoMessage() {}
 
 func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1290,7 @@ func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls_Command.ProtoReflect.Descriptor instead.
 func (*SavedCalls_Command) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8, 1}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *SavedCalls_Command) GetCall() string {
@@ -1143,7 +1332,7 @@ var File_branchyard_cluster_saved_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x1bbranchyard/v1/service.proto\"\xd9\x03\n" +
+	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xd2\x04\n" +
 	"\bSavedRun\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x128\n" +
 	"\x06branch\x18\x82\x01 \x01(\v2\x1f.branchyard.cluster.SavedBranchR\x06branch\x12\x19\n" +
@@ -1157,7 +1346,27 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"willRepair\x125\n" +
 	"\x05stale\x18\x8a\x01 \x03(\v2\x1e.branchyard.cluster.SavedStaleR\x05stale\x12A\n" +
 	"\vundelivered\x18\x8b\x01 \x03(\v2\x1e.branchyard.cluster.SavedStaleR\vundelivered\x122\n" +
-	"\x04move\x18\x8c\x01 \x01(\v2\x1d.branchyard.cluster.SavedMoveR\x04move\"\xad\x04\n" +
+	"\x04move\x18\x8c\x01 \x01(\v2\x1d.branchyard.cluster.SavedMoveR\x04move\x12D\n" +
+	"\n" +
+	"repository\x18\x8d\x01 \x01(\v2#.branchyard.cluster.SavedRepositoryR\n" +
+	"repository\x121\n" +
+	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\"\xeb\x02\n" +
+	"\x0fSavedRepository\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +
+	"\acommits\x18\x03 \x03(\v2*.branchyard.cluster.SavedRepository.CommitR\acommits\x12\x12\n" +
+	"\x04cone\x18\x04 \x03(\tR\x04cone\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x05 \x03(\fR\n" +
+	"superseded\x12\x1a\n" +
+	"\breadable\x18\x06 \x03(\tR\breadable\x1a\x99\x01\n" +
+	"\x06Commit\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\x12#\n" +
+	"\rimported_tree\x18\x04 \x01(\fR\fimportedTree\x12\x12\n" +
+	"\x04dirs\x18\x05 \x03(\tR\x04dirs\x12\x12\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xad\x04\n" +
 	"\vSavedBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.branchyard.cluster.SavedEntryR\aentries\x12\x1f\n" +
@@ -1274,54 +1483,60 @@ func file_branchyard_cluster_saved_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_saved_proto_rawDescData
 }
 
-var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_branchyard_cluster_saved_proto_goTypes = []any{
-	(*SavedRun)(nil),            // 0: branchyard.cluster.SavedRun
-	(*SavedBranch)(nil),         // 1: branchyard.cluster.SavedBranch
-	(*SavedEntry)(nil),          // 2: branchyard.cluster.SavedEntry
-	(*SavedFile)(nil),           // 3: branchyard.cluster.SavedFile
-	(*SavedSearch)(nil),         // 4: branchyard.cluster.SavedSearch
-	(*SavedDebt)(nil),           // 5: branchyard.cluster.SavedDebt
-	(*SavedStale)(nil),          // 6: branchyard.cluster.SavedStale
-	(*SavedMove)(nil),           // 7: branchyard.cluster.SavedMove
-	(*SavedCalls)(nil),          // 8: branchyard.cluster.SavedCalls
-	(*SavedSearch_OwnPath)(nil), // 9: branchyard.cluster.SavedSearch.OwnPath
-	nil,                         // 10: branchyard.cluster.SavedCalls.ExtensionsEntry
-	(*SavedCalls_Command)(nil),  // 11: branchyard.cluster.SavedCalls.Command
-	(*Mutation)(nil),            // 12: branchyard.cluster.Mutation
-	(*Entry)(nil),               // 13: branchyard.cluster.Entry
-	(*Search)(nil),              // 14: branchyard.cluster.Search
-	(*Output)(nil),              // 15: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),  // 16: branchyard.v1.BranchConflict
-	(*api.OutputFrame)(nil),     // 17: branchyard.v1.OutputFrame
+	(*SavedRun)(nil),               // 0: branchyard.cluster.SavedRun
+	(*SavedRepository)(nil),        // 1: branchyard.cluster.SavedRepository
+	(*SavedBranch)(nil),            // 2: branchyard.cluster.SavedBranch
+	(*SavedEntry)(nil),             // 3: branchyard.cluster.SavedEntry
+	(*SavedFile)(nil),              // 4: branchyard.cluster.SavedFile
+	(*SavedSearch)(nil),            // 5: branchyard.cluster.SavedSearch
+	(*SavedDebt)(nil),              // 6: branchyard.cluster.SavedDebt
+	(*SavedStale)(nil),             // 7: branchyard.cluster.SavedStale
+	(*SavedMove)(nil),              // 8: branchyard.cluster.SavedMove
+	(*SavedCalls)(nil),             // 9: branchyard.cluster.SavedCalls
+	(*SavedRepository_Commit)(nil), // 10: branchyard.cluster.SavedRepository.Commit
+	(*SavedSearch_OwnPath)(nil),    // 11: branchyard.cluster.SavedSearch.OwnPath
+	nil,                            // 12: branchyard.cluster.SavedCalls.ExtensionsEntry
+	(*SavedCalls_Command)(nil),     // 13: branchyard.cluster.SavedCalls.Command
+	(*api.RunSpec)(nil),            // 14: branchyard.v1.RunSpec
+	(*Mutation)(nil),               // 15: branchyard.cluster.Mutation
+	(*Entry)(nil),                  // 16: branchyard.cluster.Entry
+	(*Search)(nil),                 // 17: branchyard.cluster.Search
+	(*Output)(nil),                 // 18: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 19: branchyard.v1.BranchConflict
+	(*api.OutputFrame)(nil),        // 20: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
-	1,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
-	6,  // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
-	6,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
-	7,  // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
-	2,  // 4: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
-	4,  // 5: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
-	12, // 6: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
-	5,  // 7: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	13, // 8: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	13, // 9: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	3,  // 10: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	14, // 11: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	9,  // 12: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	6,  // 13: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	15, // 14: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	15, // 15: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	8,  // 16: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	11, // 17: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	16, // 18: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	10, // 19: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	17, // 20: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
+	7,  // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
+	7,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
+	8,  // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
+	1,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
+	14, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
+	10, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
+	3,  // 7: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
+	5,  // 8: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
+	15, // 9: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
+	6,  // 10: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
+	16, // 11: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	16, // 12: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	4,  // 13: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	17, // 14: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	11, // 15: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	7,  // 16: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	18, // 17: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	18, // 18: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	9,  // 19: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	13, // 20: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	19, // 21: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	12, // 22: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	20, // 23: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }
@@ -1339,7 +1554,7 @@ func file_branchyard_cluster_saved_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_saved_proto_rawDesc), len(file_branchyard_cluster_saved_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

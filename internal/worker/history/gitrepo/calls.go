@@ -19,10 +19,10 @@ import (
 func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply, error) {
 	r.calling.Lock()
 	defer r.calling.Unlock()
-	if err := errors.Join(r.Supply(branch.GitDir), r.Supply(statePath)); err != nil {
+	if err := errors.Join(r.Supply(branch.GitDir), r.Supply(readyPath)); err != nil {
 		return nil, err
 	}
-	if r.current.Load() == nil || !r.has(statePath) {
+	if r.current.Load() == nil || !r.has(readyPath) {
 		return &gitcall.Reply{}, nil
 	}
 	request.Paths = slices.DeleteFunc(request.Paths, isNoPath)
@@ -201,7 +201,7 @@ func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error
 		return nil, err
 	}
 	if len(widened.cone) > len(current.cone) {
-		c.written[statePath], c.written[patternsPath] = widened.encode(), widened.cone.patterns()
+		c.written[patternsPath] = widened.cone.patterns()
 	}
 	for dir := range widened.cone {
 		if !current.cone[dir] {

@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -229,7 +231,7 @@ func (t *trunk) loadReplaced(dirs cone) error {
 			continue
 		}
 		for dir := range dirs {
-			if _, err := t.treeAt(dir, position); err != nil {
+			if _, err := t.treeAt(dir, position); err != nil && !errors.Is(err, storeclient.ErrCollected) {
 				return err
 			}
 		}

@@ -67,6 +67,7 @@ func (r *Repository) initialize() (*state, error) {
 		".git/refs/heads/main":          line(trunk.landed().id),
 		".git/refs/remotes/origin/HEAD": []byte("ref: refs/remotes/origin/main\n"),
 		gitcall.Defaults:                []byte(defaults),
+		readyPath:                       nil,
 		patternsPath:                    fresh.cone.patterns(),
 	})
 	if r.Checkout != nil {
@@ -80,7 +81,7 @@ func (r *Repository) initialize() (*state, error) {
 
 // describe returns the files that change with the trunk.
 func (r *Repository) describe(s *state) (files, error) {
-	all := files{statePath: s.encode(), trunkRef: line(s.trunk.landed().id)}
+	all := files{trunkRef: line(s.trunk.landed().id)}
 	if shallow := s.trunk.imported.Shallow; len(shallow) > 0 {
 		all[".git/shallow"] = []byte(strings.Join(shallow, "\n") + "\n")
 	}

@@ -12,10 +12,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -65,17 +61,17 @@ type Repository struct {
 	described   Description
 }
 
-// state is what the files under .git are true of. It is immutable, and is saved among them.
+// state is what the files under .git are true of. It is immutable.
 type state struct {
 	trunk *trunk
 	cone  cone
-	// superseded has the commits from which branches were moved when the trunk did. It is not saved.
+	// superseded has the commits from which branches were moved when the trunk did.
 	superseded map[gitformat.ID]bool
 }
 
 // Paths within the workspace.
 const (
-	statePath     = gitcall.OwnDir + "/state"
+	readyPath     = gitcall.OwnDir + "/ready" // it is there once the files have been written
 	fullIndexPath = ".git/index"
 	patternsPath  = ".git/info/sparse-checkout"
 	trunkRef      = ".git/refs/remotes/origin/main"
@@ -131,43 +127,12 @@ func (r *Repository) load() (*state, error) {
 	if current := r.current.Load(); current != nil || !r.Branch.OwnsGitDir() || !r.has(gitcall.OwnDir) {
 		return current, nil
 	}
-	start := r.initialize
-	if r.has(statePath) {
-		start = r.resume
-	}
-	current, err := start()
+	current, err := r.initialize()
 	if err != nil {
 		return nil, err
 	}
 	r.current.Store(current)
 	return current, nil
-}
-
-func (s *state) encode() []byte {
-	versions := []string{fmt.Sprint(s.trunk.base), fmt.Sprint(s.trunk.head)}
-	return []byte(strings.Join(append(versions, slices.Sorted(maps.Keys(s.cone))...), "\x00"))
-}
-
-// resume takes up the files of a branch that has come from another worker.
-func (r *Repository) resume() (*state, error) {
-	saved, err := r.read(statePath)
-	if err != nil {
-		return nil, err
-	}
-	fields := append(strings.SplitN(string(saved), "\x00", maxSteps), "")
-	base, badBase := strconv.ParseUint(fields[0], 10, 64)
-	head, badHead := strconv.ParseUint(fields[1], 10, 64)
-	if badBase != nil || badHead != nil || head > r.Branch.Version() || head-base > longestWindow {
-		return nil, fmt.Errorf("%s: %w", statePath, gitformat.ErrMalformed)
-	}
-	resumed := &state{cone: cone{}}
-	for _, dir := range slices.DeleteFunc(fields[2:], isNoPath) {
-		resumed.cone.add(dir)
-	}
-	if resumed.trunk, err = r.newTrunk(base, head); err != nil {
-		return nil, err
-	}
-	return resumed, errors.Join(resumed.trunk.loadAll(resumed.cone), resumed.trunk.loadReplaced(resumed.cone))
 }
 
 func isNoPath(path string) bool { return path != "" && limits.CheckPath(path) != nil }
