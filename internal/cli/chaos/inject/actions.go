@@ -27,6 +27,15 @@ var (
 		return func() error { return in.StartAll(blow.Nodes) }, errors.Join(err, in.KillAll(blow.Nodes))
 	}}
 
+	// Preempt sends SIGTERM, and SIGKILL up to 2 s later, as a cloud does that takes a machine back.
+	Preempt = Action{Inject: func(in *Injector, blow *Blow) (func() error, error) {
+		err := atOnce(blow.Nodes, func(node string) error { return in.Signal(node, syscall.SIGTERM) })
+		notice := time.Duration(blow.Random.IntN(2000)) * time.Millisecond
+		blow.Detail = "with " + notice.String() + " of notice"
+		time.Sleep(notice)
+		return func() error { return in.StartAll(blow.Nodes) }, errors.Join(err, in.KillAll(blow.Nodes))
+	}}
+
 	// Isolate stops all traffic between the nodes and the others, Mute what they send, and Deafen what they are sent.
 	Isolate = partition(true, true)
 	Mute    = partition(true, false)
