@@ -95,3 +95,27 @@ func TestFollowingALogAcrossAMove(t *testing.T) {
 			strings.Count(got.stdout, "arrived"), len(got.stdout), len(want.stdout))
 	}
 }
+
+func TestARunOutlastsItsSnapshot(t *testing.T) {
+	c := up(t)
+	c.put("input", "first\n", "deep/unread", "there\n")
+	c.sh("echo old > input")
+	snapshot := c.snapshot("cp input copy; branchyard snapshot")
+	c.sh("echo new > input")
+	b := c.open("--from", snapshot)
+	b.exec("true")
+	c.ok("counter", "add", "versions", "1")
+	c.kill(c.leader())
+	c.ok("retain", "1")
+	awaitCollection := func(version string) {
+		eventually(t, "version "+version+" is collected", func() bool {
+			c.ok("counter", "add", "versions", "1")
+			return strings.Contains(c.try("cat", "input", "--at", version).stderr, "older than the history")
+		})
+	}
+	awaitCollection("1")
+	c.prints("old\n", "cat", "input", "--at", "2")
+	b.exec("cat deep/unread; branchyard refresh; cp input copy")
+	b.commit(0)
+	awaitCollection("2")
+}

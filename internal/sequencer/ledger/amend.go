@@ -27,6 +27,11 @@ func (rm *runManager) amend(r *run, amend *pb.Amend) *pb.Response {
 	if amend.SnapshotSerial > r.SnapshotSerial {
 		next.Snapshot, next.SnapshotSerial = amend.Snapshot, amend.SnapshotSerial
 	}
+	if version := amend.PinnedVersion; version != nil {
+		next.PinnedVersion = new(min(*version, *cmp.Or(r.PinnedVersion, version)))
+		rm.oldest.pin(version)
+		rm.pass.found.pin(version) // it may have passed the run
+	}
 	return rm.logAmended(r, next)
 }
 

@@ -20,7 +20,10 @@ const (
 )
 
 // oldestForks has versions that no live attempt is older than, and none that holds keys.
-type oldestForks struct{ any, holding uint64 }
+// No live run has pinned an older one than pinned.
+type oldestForks struct{ any, holding, pinned uint64 }
+
+func (o *oldestForks) pin(version *uint64) { o.pinned = min(o.pinned, *cmp.Or(version, &o.pinned)) }
 
 // A sweepPass goes through the runs that were live when it began.
 type sweepPass struct {
@@ -43,7 +46,8 @@ func (rm *runManager) sweepRuns() oldestForks {
 	s, pass := rm.state, &rm.pass
 	if pass.end == 0 {
 		*pass = sweepPass{
-			end: s.runs.nextSerial, each: max(s.runs.count/sweepsPerPass+1, sweptAtLeast), found: oldestForks{s.head, s.head},
+			end: s.runs.nextSerial, each: max(s.runs.count/sweepsPerPass+1, sweptAtLeast),
+			found: oldestForks{s.head, s.head, s.head},
 		}
 	}
 	left := pass.each
@@ -53,6 +57,7 @@ func (rm *runManager) sweepRuns() oldestForks {
 			return rm.oldest
 		}
 		left--
+		pass.found.pin(r.PinnedVersion)
 		// A run that waits to start afresh will get a new fork, however long the line is.
 		if rm.expireOrphan(r) || rm.expireAttempt(r) || r.fork >= pass.found.holding || r.waitsForAFork() {
 			continue

@@ -52,7 +52,7 @@ func (l *Leader) logMarks(forks oldestForks) {
 	marks := s.marks.CloneVT()
 	marks.OldestFork, marks.ForgottenVersion = oldest, max(marks.ForgottenVersion, oldest)
 	marks.ForgottenIndex = max(marks.ForgottenIndex, l.indexAgo(endedMemory))
-	l.advanceHorizon(marks, oldest)
+	l.advanceHorizon(marks, min(oldest, forks.pinned))
 	// Marks make log entries too. They follow only those with data, or an idle log would never stop growing.
 	// But a snapshot may lie after the last of those, and a disk that is low lets no data in until that has replaced the log.
 	if marks.DurableIndex < s.dataIndex || l.nodes.logDiskLow() {

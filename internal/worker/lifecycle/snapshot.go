@@ -121,12 +121,8 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 	if err != nil {
 		return "", 0, err
 	}
-	oldest := saved.Branch.Version
-	if saved.Repository != nil {
-		oldest = min(oldest, saved.Repository.Head)
-	}
 	finish := &pb.Finish{Receipt: &api.Receipt{
-		Outcome: api.Aborted, Reason: api.ReasonSnapshot, Fork: oldest, Bookkeeping: true,
+		Outcome: api.Aborted, Reason: api.ReasonSnapshot, Fork: oldestVersion(saved), Bookkeeping: true,
 		Detail: fmt.Sprintf("It is a snapshot of run %s. Start from it with `branchyard run --from`.", s.spec.Id),
 	}}
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}

@@ -374,7 +374,9 @@ type Accepted struct {
 	// Every one of them had been told to stop.
 	RestartUnused bool `protobuf:"varint,134,opt,name=restart_unused,json=restartUnused,proto3" json:"restart_unused,omitempty"`
 	// The number of the last Move that took effect.
-	LastMove      uint32 `protobuf:"varint,135,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	LastMove uint32 `protobuf:"varint,135,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	// The run may read this version, which is its snapshot's and older than its fork.
+	PinnedVersion *uint64 `protobuf:"varint,136,opt,name=pinned_version,json=pinnedVersion,proto3,oneof" json:"pinned_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *Accepted) GetRestartUnused() bool {
 func (x *Accepted) GetLastMove() uint32 {
 	if x != nil {
 		return x.LastMove
+	}
+	return 0
+}
+
+func (x *Accepted) GetPinnedVersion() uint64 {
+	if x != nil && x.PinnedVersion != nil {
+		return *x.PinnedVersion
 	}
 	return 0
 }
@@ -1817,7 +1826,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xbe\x05\n" +
+	"\x04kind\"\xfe\x05\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1847,7 +1856,9 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"closedMove\x12\x17\n" +
 	"\x06losses\x18\x85\x01 \x01(\rR\x06losses\x12&\n" +
 	"\x0erestart_unused\x18\x86\x01 \x01(\bR\rrestartUnused\x12\x1c\n" +
-	"\tlast_move\x18\x87\x01 \x01(\rR\blastMove\"D\n" +
+	"\tlast_move\x18\x87\x01 \x01(\rR\blastMove\x12+\n" +
+	"\x0epinned_version\x18\x88\x01 \x01(\x04H\x00R\rpinnedVersion\x88\x01\x01B\x11\n" +
+	"\x0f_pinned_version\"D\n" +
 	"\bOrphaned\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12 \n" +
 	"\vwith_notice\x18\x82\x01 \x01(\bR\n" +
@@ -2061,6 +2072,7 @@ func file_branchyard_cluster_log_proto_init() {
 		(*Record_Orphaned)(nil),
 		(*Record_Restarted)(nil),
 	}
+	file_branchyard_cluster_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_branchyard_cluster_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

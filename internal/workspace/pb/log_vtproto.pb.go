@@ -204,6 +204,10 @@ func (m *Accepted) CloneVT() *Accepted {
 	r.Losses = m.Losses
 	r.RestartUnused = m.RestartUnused
 	r.LastMove = m.LastMove
+	if rhs := m.PinnedVersion; rhs != nil {
+		tmpVal := *rhs
+		r.PinnedVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1101,6 +1105,9 @@ func (this *Accepted) EqualVT(that *Accepted) bool {
 		return false
 	}
 	if this.LastMove != that.LastMove {
+		return false
+	}
+	if p, q := this.PinnedVersion, that.PinnedVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.Try != that.Try {
@@ -2214,6 +2221,13 @@ func (m *Accepted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.PinnedVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedVersion))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LastMove != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastMove))
@@ -3888,6 +3902,9 @@ func (m *Accepted) SizeVT() (n int) {
 	}
 	if m.LastMove != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastMove))
+	}
+	if m.PinnedVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PinnedVersion))
 	}
 	if m.Try != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Try))
@@ -5578,6 +5595,26 @@ func (m *Accepted) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 136:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinnedVersion = &v
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)
@@ -9860,6 +9897,26 @@ func (m *Accepted) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 136:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinnedVersion = &v
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)

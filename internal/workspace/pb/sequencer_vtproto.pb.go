@@ -522,6 +522,10 @@ func (m *Amend) CloneVT() *Amend {
 	r.Snapshot = m.Snapshot
 	r.SnapshotSerial = m.SnapshotSerial
 	r.ClosedMove = m.ClosedMove
+	if rhs := m.PinnedVersion; rhs != nil {
+		tmpVal := *rhs
+		r.PinnedVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2059,6 +2063,9 @@ func (this *Amend) EqualVT(that *Amend) bool {
 		return false
 	}
 	if this.ClosedMove != that.ClosedMove {
+		return false
+	}
+	if p, q := this.PinnedVersion, that.PinnedVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4381,6 +4388,11 @@ func (m *Amend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PinnedVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ClosedMove != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosedMove))
 		i--
@@ -6542,6 +6554,9 @@ func (m *Amend) SizeVT() (n int) {
 	}
 	if m.ClosedMove != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClosedMove))
+	}
+	if m.PinnedVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PinnedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10747,6 +10762,26 @@ func (m *Amend) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinnedVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17865,6 +17900,26 @@ func (m *Amend) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinnedVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

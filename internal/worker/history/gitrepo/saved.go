@@ -65,7 +65,7 @@ func (r *Repository) Restore(saved *pb.SavedRepository) error {
 	if r.Branch.Origin() == t.head {
 		return nil
 	}
-	return r.Follow() // now, since the saved version may be collected while the branch lives
+	return r.Follow()
 }
 
 func (r *Repository) restoreTrunk(saved *pb.SavedRepository) (*trunk, error) {
