@@ -67,7 +67,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	quotas := g.quotas.of(tenant.Name)
 	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
 	operator := who.operator && !spec.Open && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
-	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant),
+	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant), who.roster.checkSnapshot(spec),
 		checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
 	if refusal == nil {
 		refusal = quotas.enterRun(time.Now(), request.Resent, who.waited)

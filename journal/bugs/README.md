@@ -322,3 +322,4 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [One odd file in /tmp cost a moved branch its $HOME](move-loses-home.md) | snapshots | fixed |
 | [A follower skipped output after a move](follower-skips-after-move.md) | snapshots | fixed |
 | [A run from a stale snapshot died when that was collected](snapshot-collected-under-a-run.md) | snapshots | fixed |
+| [An older worker landed a run without its snapshot](older-worker-ignores-snapshot.md) | snapshots | fixed |
