@@ -26,7 +26,7 @@ const (
 	zone = "zone"
 )
 
-const oldDisk, hungDisk, outage = "old-disk", "hung-disk", "outage"
+const oldDisk, hungDisk, outage, preempt = "old-disk", "hung-disk", "outage", "preempt"
 
 // zones is how many the cluster has.
 const zones = identity.SafeZones
@@ -55,7 +55,7 @@ var actions = []action{
 	{"kill", append([]string{everyone, zone}, anyNode...), false, inject.Kill},
 	{outage, []string{zone}, true, inject.Kill},
 	{"crash-loop", []string{identity.Worker}, false, inject.CrashLoop},
-	{"preempt", []string{identity.Worker}, false, inject.Preempt},
+	{preempt, []string{identity.Worker}, false, inject.Preempt},
 	{"pause", append([]string{zone}, anyNode...), true, inject.Pause},
 	{"isolate", append([]string{minority, zone}, anyNode...), true, inject.Isolate},
 	{"mute", anyNode, false, inject.Mute},

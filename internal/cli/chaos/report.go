@@ -84,7 +84,7 @@ func (f *Fault) measure(records []*checker.Record) {
 // run holds a reservation, fair shares may need it killed before its worker's lease ends.
 func (r *Report) judge(records []*checker.Record) {
 	for _, record := range records {
-		if record.Interruptions > 0 {
+		if record.Interruptions > r.notices(record) {
 			r.Add(kindLostRun, record.ID, "it was interrupted, though no fault takes every replica of only some shards")
 		}
 		lost := record.Reason == api.ReasonWorkerLost
@@ -153,6 +153,16 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintln(out, strings.Join(append([]string{fmt.Sprintf("verify compared %d replicas", r.VerifiedReplicas)}, r.VerifyNotes...), "; "))
 	r.PrintFairness(out)
 	r.PrintVerdict(out)
+}
+
+// notices returns how many times a run may have lost a worker that had been told to stop.
+func (r *Report) notices(record *checker.Record) (count uint32) {
+	for _, f := range r.Faults {
+		if f.action.name == preempt && f.during(record) && record.LostWorker != "" {
+			count++
+		}
+	}
+	return count
 }
 
 // faultOn returns the last fault that may have cost a run one of its workers, or nil.

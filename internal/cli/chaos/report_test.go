@@ -44,3 +44,26 @@ func TestOnlyALostWorkerMayLoseRuns(t *testing.T) {
 		t.Errorf("resumed in %v ms, with receipts in %v ms", report.LeaderResume.Max, report.LostWorkerReceipts)
 	}
 }
+
+func TestOnlyAPreemptedWorkerInterruptsRuns(t *testing.T) {
+	report := &Report{
+		Report: &bench.Report{Verdict: &checker.Verdict{Counts: map[string]int{}}},
+		Faults: []*Fault{
+			{action: action{name: preempt}, target: "worker", Nodes: []string{"w"}, StartedS: 1, SettledS: 4},
+			{action: action{name: "kill"}, target: "worker", Nodes: []string{"w"}, StartedS: 50, SettledS: 60},
+		},
+	}
+	report.judge([]*checker.Record{
+		{ID: "preempted", LostWorker: "w", Interruptions: 1, EndedUs: 3e6},
+		{ID: "twice", LostWorker: "w", Interruptions: 2, EndedUs: 3e6},
+		{ID: "elsewhere", Interruptions: 1, EndedUs: 3e6},
+		{ID: "killed", LostWorker: "w", Interruptions: 1, SentUs: 49e6, EndedUs: 55e6},
+	})
+	var blamed []string
+	for _, violation := range report.Violations {
+		blamed = append(blamed, violation.Run)
+	}
+	if !slices.Equal(blamed, []string{"twice", "elsewhere", "killed"}) {
+		t.Errorf("got %+v", report.Violations)
+	}
+}
