@@ -73,7 +73,8 @@ func TestGitMovesWithARefresh(t *testing.T) {
 	}
 	contains(t, exec(`git reset --hard "$(cat /tmp/start)" 2>&1 || true`), "other runs' commits")
 	sameAsGit(t, exec("git reset -q --hard; git checkout -q main; git stash pop -q; tail -qn1 top d/f z/f"), "rival\nedited\nstashed\n")
-	for keep, want := range map[string]string{".git": "  fix\n* main\n M z/f\n", "/tmp": "* main\n M z/f\n"} {
+	const want = "  fix\n* main\n M z/f\n"
+	for _, keep := range []string{".git", "/tmp"} {
 		snapshot := strings.TrimSpace(c.ok("branch", "snapshot", id, "--keep", keep))
 		sameAsGit(t, c.sh("git branch; git status -s; git log --all -p >/dev/null", "--dry-run", "--from", snapshot), want)
 	}
