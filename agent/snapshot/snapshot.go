@@ -92,7 +92,7 @@ type inode struct{ device, number uint64 }
 // linkedInode identifies a regular file that has several names.
 func linkedInode(info fs.FileInfo) (inode, bool) {
 	stat := info.Sys().(*syscall.Stat_t)
-	return inode{uint64(stat.Dev), stat.Ino}, info.Mode().IsRegular() && stat.Nlink > 1
+	return inode{stat.Dev, stat.Ino}, info.Mode().IsRegular() && stat.Nlink > 1
 }
 
 func (p *packer) walk(path string) error {
