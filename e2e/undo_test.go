@@ -85,7 +85,7 @@ func TestAFileFromTheWorkspaceIsNeverScratch(t *testing.T) {
 	c.sh("echo work > plan.log", "--dry-run", "--id", "plan")
 	c.sh(`printf '*.log\nbuild/\n' > .gitignore`)
 	receipt := c.run(`mv data fixtures; sed -i s/p/P/ fixtures/golden.log; mkdir build; mv notes build/
-		mkdir .git; if mv build/notes .git/; then exit 1; fi; touch new.log build/a build/b`)
+		test -d .git; if mv build/notes .git/; then exit 1; fi; touch new.log build/a build/b`)
 	if receipt.Ignored != 3 || !slices.Equal(receipt.IgnoredPaths, []string{"build/", "new.log"}) {
 		t.Fatalf("got %v", receipt)
 	}
