@@ -8,5 +8,5 @@ folder=d; [ -z "${CONTROL:-}" ] || folder=e
 must by run --detach --tenant hung --id hung --timeout 5m -- sh -c "cat $folder/* >/dev/null; sleep 1000"
 for i in $(seq 8); do
 	sleep 3
-	timeout 30 "$BY" run --tenant quiet -- sh -c "echo 1 > d/$i" >/dev/null 2>&1 || { by reservations; fail "commit $i waited for over 30 s behind a run that hangs, and that never asked to reserve"; }
+	lands_if_short 30 --tenant quiet -- sh -c "echo 1 > d/$i" || { by reservations; fail "commit $i waited for over 30 s behind a run that hangs, and that never asked to reserve"; }
 done

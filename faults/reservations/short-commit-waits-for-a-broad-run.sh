@@ -8,6 +8,6 @@ must by run --detach --id reader --timeout 5m -- sh -c 'cat $(seq 600) >/dev/nul
 reaches() { for _ in $(seq 600); do by logs reader 2>&1 | grep -q "attempt $1" && return; sleep 0.1; done; false; }
 must reaches 1; land 'echo 1 >1'; must reaches 2
 by reservations | grep -q reader || fail "its second attempt holds nothing"
-timeout 60 "$BY" run -- sh -c 'echo fixed >2' || { by reservations; fail "the commit waited for a minute"; }
+lands_if_short 60 -- sh -c 'echo fixed >2' || { by reservations; fail "the commit waited for a minute"; }
 must reaches 3
 must by kill reader

@@ -80,6 +80,21 @@ func TestTheLastAttemptBeforeTheTokenGivesWayToNoLesserOne(t *testing.T) {
 	}
 	holder.reserve(files("x"), nil).ok()
 	older.submit(nil, put("x")).waits()
+	younger := c.start("younger")
+	c.pass(2 * time.Second) // so it is not short
+	younger.submit(nil, put("x")).waits()
+	same(t, holder.submit(files("x")).commits().ConflictAborts, 4)
+}
+
+func TestAShortCommitWaitsForAFifthAttemptThatIsNotLong(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder := c.start("holder")
+	c.pass(5 * time.Second)
+	for range 4 {
+		holder.began(holder.loseInSteps(files("x"), nil))
+	}
+	holder.reserve(files("x"), nil).ok()
+	c.start("short").submit(nil, put("x")).waits()
 	same(t, holder.submit(files("x")).commits().ConflictAborts, 4)
 }
 
