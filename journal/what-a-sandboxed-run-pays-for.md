@@ -66,8 +66,24 @@ These pairs had all but the last change to the sandbox, and the large agent. Onl
 | `process`, 110 | 8,786 / 10,538; 8,762 / 10,162 | 0.83, 0.86 | 18,765 / 21,028; 18,377 / 20,364 | 0.89, 0.90 |
 | `mount`, 96 | 13,271 / 15,190 | 0.87 | 26,319 / 28,244 | 0.93 |
 
-Both sides began with a backlog, while their sandboxes were made. Added wait p50 was 1,088 and 2,500 ms with `process` agents, against 184 and 974 for 0.3. The cause was not found.
+Both sides began with a backlog, while their sandboxes were made. Added wait p50 was 1,088 and 2,500 ms with `process` agents, against 184 and 974 for 0.3.
 A later pair, at a load average of 60 in place of 300, had no backlog. Its ratios were 0.85 and 0.91. Added wait p50 was 46 ms against 33, and commit p99 23 against 16.
+
+## A new cluster on full cores
+
+Four more pairs ran side by side on four cores, for the first 15 s of new clusters, at about 70 commits a second each. Only 0.3 was built with profile guidance.
+
+| scale | added wait p50, ms, against 0.3 | worker's µs a commit |
+| ---: | ---: | ---: |
+| 0.024 | 131 / 103 | 5,713 / 4,844 |
+| 0.029 | 951 / 1,129 | 6,285 / 4,907 |
+| 0.029 | 3,417 / 2,191 | 7,797 / 5,748 |
+| 0.029 | 1,363 / 1,352 | 5,720 / 4,542 |
+
+So the large gap in waits did not repeat, but a new worker does use more CPU. In a profile of the last pair it had 9,209 samples against 7,549.
+Of the difference, 430 were for making sandboxes (309 for their scratch folders on disk), 225 for sharing CPU, 200 for collecting garbage and 145 for sampling sandboxes.
+Alone, a new sandbox cost 10.5 ms of CPU against 8.2. On cores that are just full, such a cost would become a backlog. That is the likeliest cause, and no trial has removed it to prove so.
+Admission does not seem to hold runs back: in two pairs far past capacity, this version landed 1,245 and 718 runs against 960 and 497.
 
 ## 10,000 sleeping sandboxes
 
