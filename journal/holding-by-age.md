@@ -119,7 +119,18 @@ The real program agrees with the model. With inline agents at scale 0.05 and pac
 | refresh | 1.019, 1.018 | 105, 103 |
 | rerun | 1.233, 1.232 | 1,293, 1,209 |
 
-It has not been run with 18,000 agents, nor at pace 1.
+It also agrees at full size and at pace 1, with agents that refresh. Each row is one run of dd3fa07 on a busy machine with 32 cores, beside the model at 99b2bb4.
+
+| | live agents | landed | paid: real, model | p99: real, model | in the busiest projects |
+| --- | ---: | --- | --- | --- | --- |
+| inline, scale 1, 25 minutes, seed 90212 | up to 18,043 | all 81,487 | 1.016, 1.016 | 88, 88 | 207, 207 |
+| sandboxes, scale 0.125, an hour, seed 90211 | 2,092 to 2,338 after the first quarter | 24,269 of 24,270 | 1.019, 1.019 | 103, 103 | 265, 264 |
+
+**Neither run passed the checker.**
+
+- One sandboxed agent ended on SIGTERM. We do not know who sent it. Other trials were starting and stopping processes on that machine, where process ids wrap within minutes.
+- The judge of shares found 3 short windows in the first, and 977 of 35,901 in the second, on clusters that were nearly idle. They are of the kind "3 of 7.6 commits in 10 s".
+  Our guess is that turns which an agent repeats count as demand that was not met. That was not traced.
 
 ## Builders that rerun
 

@@ -85,8 +85,12 @@ func (s stream) Write(p []byte) (int, error) {
 	if s.stderr {
 		held = &o.held[1]
 	}
+	text := p
+	if len(*held) > 0 {
+		text = slices.Concat(*held, p)
+	}
 	var safe []byte
-	safe, *held = o.secrets.MaskStream(append(*held, p...))
+	safe, *held = o.secrets.MaskStream(text)
 	o.add(s.stderr, safe)
 	return len(p), nil
 }

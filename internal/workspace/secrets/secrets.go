@@ -44,10 +44,28 @@ func (s Set) Mask(text string) string {
 // MaskStream masks text that more may follow. It holds back an end that could be the start of a secret.
 func (s Set) MaskStream(text []byte) (safe, held []byte) { return s.scan(text, true) }
 
+// firstMatch returns where the first secret begins, or one that the text's end cuts short. With none, that is the end.
+func (s Set) firstMatch(text []byte) int {
+	first := len(text)
+	for _, secret := range s {
+		at := bytes.Index(text, secret)
+		if at < 0 {
+			at = max(len(text)-len(secret)+1, 0)
+			for !bytes.HasPrefix(secret, text[at:]) {
+				at++
+			}
+		}
+		first = min(first, at)
+	}
+	return first
+}
+
+// scan may return a part of text as safe.
 func (s Set) scan(text []byte, more bool) (safe, held []byte) {
-	safe = make([]byte, 0, len(text))
+	first := s.firstMatch(text)
+	safe = text[:first:first] // it is copied only if it grows
 	// Secrets may overlap, so each position is tried, and hiddenTo is where the matches so far end.
-	for at, hiddenTo := 0, 0; at < len(text); at++ {
+	for at, hiddenTo := first, 0; at < len(text); at++ {
 		rest := text[at:]
 		for _, secret := range s {
 			switch {
