@@ -30,6 +30,8 @@ func TestACheckFailsIfGitLeavesItsQuestionUnanswered(t *testing.T) {
 		}
 		if strings.Contains(gate, "master") {
 			contains(t, receipt.Detail, `got no answer from "git diff"`)
+		} else {
+			c.sh("echo true >> tool.sh") // so the gate failed for the code, and not for want of an answer
 		}
 	}
 

@@ -50,6 +50,12 @@ func TestWhatGitShowsOfAFileIsARead(t *testing.T) {
 		"direct":  {"/usr/bin/git archive HEAD still", "still/f"},
 		"earlier": {"git cat-file -p v1:z/f; git cat-file -p HEAD:z/f", "z/f"},
 		"twin":    {"git cat-file -p HEAD:top; git cat-file -p HEAD:far/twin", "far/twin"},
+		"lines":   {"git log -L1,1:d/e/g.go", "d/e/g.go"},
+		"by-id":   {"git show $(git ls-tree HEAD late/in/ | cut -c13-52)", "late/in/f"},
+		"entry":   {"git ls-tree HEAD a/b/c/f.go", "a/b/c/f.go"},
+		"absent":  {"git cat-file -e HEAD:z/new || true", "z/new"},
+		"listed":  {"git ls-tree -r --name-only HEAD", "far/x/new"},
+		"packed":  {"git archive HEAD still", "still/new"},
 		"names":   {"git ls-files -s d", "d/e/new"},
 	} {
 		if receipt := c.race(id, "{ "+look[0]+"; } > "+id+"; "+awaitRival, "echo 2 >> "+look[1]); receipt.Attempts != 2 {
@@ -79,6 +85,46 @@ func TestGitMovesWithARefresh(t *testing.T) {
 		sameAsGit(t, c.sh("git branch; git status -s; git log --all -p >/dev/null", "--dry-run", "--from", snapshot), want)
 	}
 	c.ok("branch", "close", id)
+}
+
+func TestAResetAfterARefreshKeepsOthersCommits(t *testing.T) {
+	c := upSmall(t)
+	c.deepClone()
+	for target, work := range map[string]string{
+		"HEAD":   "git commit -qa --amend -m Amended",
+		"backup": "git commit -qam Mine; git tag backup; git tag -am Note annotated; git tag file HEAD:d/f",
+	} {
+		id := strings.TrimSpace(c.ok("branch", "open"))
+		c.ok("branch", "exec", id, "--", "sh", "-ec", "echo mine >> d/f; "+work)
+		c.sh("echo " + target + " >> z/f")
+		c.ok("branch", "refresh", id)
+		got := c.ok("branch", "exec", id, "--", "sh", "-ec", "git status -s; git reset -q --hard "+target+"; tail -qn1 d/f z/f")
+		sameAsGit(t, got, "mine\n"+target+"\n")
+		c.ok("branch", "close", id)
+	}
+}
+
+func TestGitPicksSeveralCommitsInOneCommand(t *testing.T) {
+	c := upSmall(t)
+	origin := c.deepClone()
+	const edit = "GIT_SEQUENCE_EDITOR='sed -i 1s/pick/edit/' git rebase -i HEAD~3; git commit --amend -m New; git rebase --continue"
+	for _, work := range []string{
+		edit,
+		"for f in d/f z/f still/f; do echo mine >> $f; git commit -am $f; done; " + edit,
+		"git revert --no-edit HEAD~3..HEAD",
+	} {
+		script := "{ " + work + "; } >/dev/null 2>&1; git status -s; git log -4 --format=%s --stat"
+		sameAsGit(t, c.sh(script, "--dry-run"), shell(t, t.TempDir(), "git clone -q "+origin+" .; "+script))
+	}
+}
+
+// Claude Code turns replacements off when it calls git. Unless told not to, it also reads the whole of any repository.
+func TestClaudeCodesOwnUseOfGit(t *testing.T) {
+	c := upSmall(t)
+	c.put("dir/f", "1\n")
+	got := c.sh(`echo 2 > dir/f; GIT_NO_REPLACE_OBJECTS=1 git status -s; git --no-replace-objects status -s
+		git -c core.useReplaceRefs=false status -s; echo $CLAUDE_CODE_BASH_EDIT_DIFF`, "--dry-run")
+	sameAsGit(t, got, strings.Repeat(" M dir/f\n", 3)+"0\n")
 }
 
 // The snapshot has advanced since git was first run, and git must not take the rival's line for the agent's.

@@ -27,6 +27,8 @@ var defaultEnvironment = []string{
 	// Otherwise Claude Code would search with an rg, a grep and a find of its own, which read every file.
 	"USE_BUILTIN_RIPGREP=0",
 	"CLAUDE_ENV_FILE=" + confine.UnshadowScript,
+	// It would also compare every file with a repository of its own around each command, to display what changed.
+	"CLAUDE_CODE_BASH_EDIT_DIFF=0",
 	// LeakSanitizer needs ptrace, and without it fails every program as it exits.
 	"ASAN_OPTIONS=detect_leaks=0",
 }

@@ -57,8 +57,8 @@ type Request struct {
 	ListsNames bool
 	// Objects are the ids of the commits and trees that it names. Literal are those of them that it names by id.
 	Objects, Literal []string
-	// ReadsHistory says that it uses the directory History. FollowsFiles says that it lists commits.
-	ReadsHistory, FollowsFiles bool
+	// ReadsPaths says that the files among Paths are reads. FollowsFiles says that it lists commits.
+	ReadsPaths, FollowsFiles bool
 	// ChecksOut says that it may put those objects in the index. Parents says that it uses their parents too.
 	ChecksOut, Parents bool
 	// WritesTree asks for the tree of the index.
@@ -104,7 +104,7 @@ type Message interface{ fields() []any }
 
 func (r *Request) fields() []any {
 	return []any{
-		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Literal, &r.ReadsHistory, &r.ChecksOut, &r.Parents,
+		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Literal, &r.ReadsPaths, &r.ChecksOut, &r.Parents,
 		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
 		&r.FollowsFiles, &r.Trunk, &r.Token,
 	}

@@ -62,7 +62,7 @@ func (c *call) open() error {
 		return err
 	}
 	var named []string
-	if c.ReadsHistory {
+	if c.ReadsPaths {
 		named = c.Paths
 	}
 	if c.FollowsFiles {
@@ -255,6 +255,11 @@ func (c *call) widen(s *state, named []gitformat.ID) error {
 	}
 	for i := 0; c.ChecksOut && i < len(named); i++ {
 		if err := w.addCheckout(named[i], c.Parents && i < len(c.Objects)); err != nil {
+			return err
+		}
+	}
+	for id := range w.seen { // a rebase, or a range to pick, starts from each commit on the way
+		if err := c.replaceTreeOf(id, false); err != nil {
 			return err
 		}
 	}

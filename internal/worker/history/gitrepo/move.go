@@ -77,6 +77,8 @@ type rebase struct {
 	from, to *trunk
 	moved    map[gitformat.ID]gitformat.ID
 	written  files
+	// checkedOut says that the commits being moved lead to HEAD.
+	checkedOut bool
 }
 
 func (r *Repository) move(current *state, version uint64) error {
@@ -95,9 +97,15 @@ func (r *Repository) move(current *state, version uint64) error {
 		return err
 	}
 	from := current.trunk
-	b := &rebase{walk{Repository: r}, from, to, map[gitformat.ID]gitformat.ID{from.tip().id: to.tip().id}, written}
-	branches, err := r.refsUnder(".git/refs/heads")
-	for _, ref := range append(branches, movedRefs...) {
+	b := &rebase{walk{Repository: r}, from, to, map[gitformat.ID]gitformat.ID{from.tip().id: to.tip().id}, written, true}
+	if _, err := b.moveCommit(r.head()); err != nil {
+		return err
+	}
+	b.checkedOut = false
+	branches, errBranches := r.refsUnder(".git/refs/heads")
+	tags, errTags := r.refsUnder(".git/refs/tags") // the run's own, since imported ones are packed
+	err = errors.Join(errBranches, errTags)
+	for _, ref := range slices.Concat(branches, tags, movedRefs) {
 		err = errors.Join(err, b.moveRef(ref))
 	}
 	if err := errors.Join(err, b.moveIndex(current.cone)); err != nil {
@@ -136,6 +144,9 @@ func (b *rebase) moveRef(path string) error {
 	if !valid {
 		return err
 	}
+	if kind, _, _ := b.readObject(id); kind != gitformat.KindCommit { // a tag may name anything
+		return nil
+	}
 	moved, err := b.moveCommit(id)
 	if moved != id {
 		b.written[path] = line(moved)
@@ -144,6 +155,7 @@ func (b *rebase) moveRef(path string) error {
 }
 
 // moveCommit returns what takes a commit's place: itself, unless it descends from the old tip.
+// The run's commits that lead to HEAD take in the newer files even if they do not, as the working tree has.
 func (b *rebase) moveCommit(id gitformat.ID) (gitformat.ID, error) {
 	const commitSteps = 1024 // which bounds the depth of the recursion
 	if moved, seen := b.moved[id]; seen {
@@ -162,7 +174,7 @@ func (b *rebase) moveCommit(id gitformat.ID) (gitformat.ID, error) {
 			return id, err
 		}
 	}
-	if slices.Equal(parents, object.Parents) {
+	if slices.Equal(parents, object.Parents) && !b.checkedOut {
 		return id, nil
 	}
 	if object.Tree, err = b.moveTree("", b.from.tip().root.id, object.Tree, b.to.tip().root.id); err != nil {

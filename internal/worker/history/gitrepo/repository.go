@@ -55,10 +55,10 @@ type Repository struct {
 	objects   table
 
 	// calling is held by a call on the socket, and guards the rest.
-	calling     sync.Mutex
-	everChanged map[string]bool
-	grafted     map[string]bool
-	described   Description
+	calling   sync.Mutex
+	watched   watchedFiles
+	grafted   map[string]bool
+	described Description
 }
 
 // state is what the files under .git are true of. It is immutable.

@@ -72,9 +72,7 @@ func forgetCaller() (nested bool) {
 	if os.Getenv(indexVariable) == os.Getenv(ownIndexVariable) {
 		os.Unsetenv(indexVariable)
 	}
-	if os.Getenv(alternatesVariable) == absolute(gitcall.History) {
-		os.Unsetenv(alternatesVariable)
-	}
+	recordEveryObject()
 	inherited := os.Getenv(settingsVariable)
 	for _, setting := range slices.Concat(indexSettings, sparseSettings, []string{noScanSetting, noMonitorSetting}) {
 		inherited = strings.ReplaceAll(inherited, "'"+strings.Replace(setting, "=", "'='", 1)+"'", "")
@@ -83,9 +81,17 @@ func forgetCaller() (nested bool) {
 	return true
 }
 
+// recordEveryObject takes from git the directory of objects whose reads are not recorded.
+func recordEveryObject() {
+	if os.Getenv(alternatesVariable) == absolute(gitcall.History) {
+		os.Unsetenv(alternatesVariable)
+	}
+}
+
 func (c *command) setEnvironment() error {
 	os.Unsetenv("GIT_DIR") // these two come back as options
 	os.Unsetenv("GIT_WORK_TREE")
+	c.useReplacements()
 	if os.Getenv("GIT_CONFIG_SYSTEM") == "" {
 		os.Setenv("GIT_CONFIG_SYSTEM", absolute(gitcall.Defaults))
 	}
@@ -98,6 +104,14 @@ func (c *command) setEnvironment() error {
 		}
 	}
 	return os.Setenv("GIT_EXEC_PATH", execPath)
+}
+
+// useReplacements overrides a caller that turns off refs/replace. Without them, git rejects the trunk's trees.
+func (c *command) useReplacements() {
+	os.Unsetenv("GIT_NO_REPLACE_OBJECTS")
+	os.Unsetenv("GIT_REPLACE_REF_BASE")
+	c.options = slices.DeleteFunc(c.options, func(option string) bool { return option == "--no-replace-objects" })
+	c.options = append(c.options, "-c", "core.useReplaceRefs=true")
 }
 
 func (c *command) makeExecPath() error {

@@ -21,6 +21,8 @@ type traits struct {
 	revisions, checksOut, parents bool
 	// history says that it only shows commits, and of the files that it shows, reads those that it names.
 	history bool
+	// describes says that it tells of the files that it names, perhaps without opening their objects.
+	describes bool
 	// reach says of which directories it needs every file.
 	reach reach
 	// asks says that a script may take no output from it for an answer.
@@ -64,9 +66,9 @@ var commands = map[string]traits{
 	"log rev-list shortlog cherry": {history: true, asks: true},
 	"whatchanged format-patch":     {history: true, asks: true},
 	"show diff-tree range-diff":    {history: true, revisions: true, asks: true},
-	"ls-tree cat-file archive":     {revisions: true, asks: true},
+	"ls-tree cat-file archive":     {revisions: true, describes: true, asks: true},
 	"commit-tree merge-tree":       {revisions: true},
-	"rev-parse worktree":           {revisions: true, ownIndex: true},
+	"rev-parse worktree":           {revisions: true, describes: true, ownIndex: true},
 
 	"branch tag merge-base name-rev show-branch for-each-ref show-ref symbolic-ref update-ref reflog notes": {},
 	"config var remote fetch push ls-remote hash-object mktree stripspace interpret-trailers":               {},
@@ -95,6 +97,10 @@ func traitsOf(name string, args []string) traits {
 	case "apply":
 		if !hasOption(args, "-3", "-N", "--3way", "--index", "--cached", "--intent-to-add") {
 			t = traits{}
+		}
+	case "archive", "ls-tree":
+		if name == "archive" || hasOption(args, "-r") {
+			t.reach = pathspecs
 		}
 	case "ls-files":
 		t.scans = hasOption(args, "-o", "-m", "-d", "-k", "--others", "--modified", "--deleted", "--killed")

@@ -50,12 +50,17 @@ func operands(args []string) []string {
 // request describes the command to the worker, apart from its revisions.
 func (c *command) request() *gitcall.Request {
 	request := &gitcall.Request{
-		ReadsHistory: c.history, ChecksOut: c.checksOut, Parents: c.parents, ListsNames: c.reach != everything,
-		FollowsFiles: c.history && !c.revisions,
-		Shape:        c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
+		ReadsPaths: c.history || c.describes, ChecksOut: c.checksOut, Parents: c.parents,
+		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions,
+		Shape: c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	for _, word := range operands(c.args) {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
+	}
+	for _, word := range c.args {
+		if c.history && strings.HasPrefix(word, "-L") { // as in -L1,9:FILE
+			request.Paths = append(request.Paths, c.pathsOf(word)...)
+		}
 	}
 	if c.scans { // the shadow has this directory
 		request.Paths = append(request.Paths, c.pathsOf(".")...)
@@ -75,12 +80,14 @@ func (c *command) reachedWords() []string {
 	switch {
 	case c.reach == noDirectories:
 		return nil
-	case c.reach == everything || hasOption(c.args, "--pathspec-from-file"):
+	case c.reach == everything || hasOption(c.args, "--pathspec-from-file", "--full-tree"):
 		return []string{":/"}
 	case c.name == "mv" && len(words) > 0:
 		return words[:len(words)-1]
 	case c.name == "rm":
 		return words
+	case (c.name == "ls-tree" || c.name == "archive") && len(words) > 0 && !slices.ContainsFunc(c.args, takesNextWord):
+		surely = words[1:]
 	case c.name == "ls-files" &&
 		!hasOption(c.args, "-x", "-X", "--exclude-from", "--exclude-per-directory", "--with-tree", "--format"):
 		surely = words
@@ -89,6 +96,11 @@ func (c *command) reachedWords() []string {
 		return append(words, ".")
 	}
 	return words
+}
+
+// takesNextWord knows the options of archive and ls-tree.
+func takesNextWord(option string) bool {
+	return slices.Contains([]string{"-o", "--output", "--format", "--prefix", "--add-file", "--add-virtual-file"}, option)
 }
 
 // pathspec returns the path under which all that a pathspec matches lies, and whether that is in the workspace.
@@ -187,6 +199,9 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 		}
 		for i, answer := range answers {
 			id, kind, _ := strings.Cut(answer, " ")
+			if kind == "blob" && !strings.Contains(names[i], ":") { // no word names its file
+				recordEveryObject()
+			}
 			if kind != "commit" && kind != "tree" {
 				continue
 			}
