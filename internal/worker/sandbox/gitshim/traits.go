@@ -88,8 +88,12 @@ func traitsOf(name string, args []string) traits {
 	case "revert", "cherry-pick", "commit":
 		t.parents = true
 	case "rm", "add", "update-index":
-		if name == "rm" && hasOption(args, "--cached") || hasOption(args, "--chmod") {
-			t.refusal = "what lands is the files as they are, so change the file and not only the index"
+		indexOnly := "--chmod"
+		if name == "rm" {
+			indexOnly = "--cached"
+		}
+		if hasOption(args, indexOnly) {
+			t.refusal = "what " + indexOnly + " does would not land, so change the file and not only the index"
 		}
 	case "stash":
 		t.scans = hasOption(args, "-u", "-a", "--include-untracked", "--all") && args[0] != "show"
