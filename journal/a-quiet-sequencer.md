@@ -20,3 +20,12 @@ A follower that has missed two heartbeats wakes for every tick, so elections are
 The thread that repeats heartbeats wakes only when one is late.
 
 In `chaos --only kill:leader --faults 8`, commits resumed after 399 to 624 ms, against 367 to 582 before.
+
+## A whole quiet cluster
+
+These are of release 0.2 or earlier, on one virtual AMD EPYC with 32 cores.
+
+    branchyard up --allow-inline
+    branchyard bench tidewater --scale 0.005 --duration 14s --drain 1s --agents inline --seed $RANDOM
+
+At 15 to 17 commits a second, the three sequencers together took about 0.19 cores of the slow machine in each of three runs, by `status --json` over the last 6 s. Commit p99 was 5 ms.

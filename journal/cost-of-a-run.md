@@ -79,3 +79,30 @@ Commit 4c6ff92 and b275c58 ran alternately, three times each, on an otherwise id
 | `commit-path`, commits a second | 24,457, 24,659, 17,199 | 24,864, 18,110, 16,934 |
 
 No difference is larger than the scatter. The quietest runs put the worker 16% higher with `process` agents. The leader's pipeline cannot show at this rate.
+
+## An earlier run, role by role
+
+These are of release 0.2 or earlier, on one virtual AMD EPYC with 32 cores.
+
+    branchyard up --workers 6
+    branchyard bench tidewater --scale 0.2 --duration 25s --drain 1s --seed $RANDOM --agents process   # or mount
+
+That offers 800 sandboxed runs a second to one machine. The cost is all the time that its 32 cores were not idle in the last 11 s, by `/proc/stat`, divided by the commits
+of that time. So it includes retries, each attempt's own 2 ms, the kernel's threads and `bench`. Three runs each; the rows for roles are medians.
+
+| | `--agents process` | `--agents mount` |
+| --- | --- | --- |
+| **the machine's CPU for each landed run, ms** | 18.5, 18.8, 19.9 | 26.2, 29.8, 31.3 |
+| of which workers' own processes | 4.3 | 9.5 |
+| sequencers | 1.9 | 1.8 |
+| stores | 1.1 | 1.5 |
+| gateways | 0.5 | 0.5 |
+| agents, their sandboxes and the rest | 11.0 | 16.5 |
+| landed a second | 772 to 779 | 665 to 782 |
+| commit p99 | 12 to 29 ms | 45 to 48 ms |
+| added wait p50 | 33 to 69 ms | 0.5 to 5.5 s |
+
+This was the slow machine. With `mount` it did not keep up, and all three runs failed the check of fairness. Merely starting and ending the scripted agent takes 3.4 to 5.1 ms there, for each of a run's 1.3 attempts.
+
+An agent that uses its mount costs 1.6 times as much, because the first look at each name is a FUSE round trip. That is how the read is recorded.
+At this rate little is batched: a sequencer's part is over ten times what it is on [the commit path](../docs/performance.md#the-commit-path).

@@ -21,7 +21,7 @@ The third and fourth rows have the same seed, so the fourth is a repeat of the c
 outrun, so their next losers reserved at once and joined the batch. Now waiting in a batch does not count, and an outrun run stays optimistic if the batch has already waited
 for longer than its own attempt takes. In the model, with a failover at 150 s and seeds 11 and 12, p99 of all fell from 21.8 and 23.6 s to 18.0 and 19.3, and wide runs' p50 from 38 and 44 s to 24 and 32.
 
-**With a flood as well** ([the trial](../docs/performance.md#with-a-flood)), promises 4 and 6 were missed. A worker shed the runs that had waited 10 s in a queue that still grew,
+**With a flood as well** ([the trial](#with-a-flood)), promises 4 and 6 were missed. A worker shed the runs that had waited 10 s in a queue that still grew,
 and took that for proof that their tenant asks for too much. But a full worker makes everyone wait. Now it sheds only the longest queue for its weight, as fair queuing does with packets.
 
 | the same trace and faults | refusals of other tenants than the flood | short windows of 901, and the worst | lost runs that did not restart |
@@ -61,7 +61,7 @@ to limit acceptance. After that, ordering would have to be split between threads
 
 ## Again, with a leader that limits what it accepts
 
-One run each, on fresh seeds. [The manual](../docs/performance.md#landing-agent-runs) has them in full.
+One run each, on fresh seeds. [The manual](../docs/performance.md#landing-agent-runs) and [the next section](#the-last-trials-in-full) have them in full.
 
 | | commit | result |
 | --- | --- | --- |
@@ -72,3 +72,23 @@ One run each, on fresh seeds. [The manual](../docs/performance.md#landing-agent-
 
 [The leader's own queue](a-full-leader.md) and [its faster thread](the-thread-waits-for-memory.md) ended the collapse at scale 10. They did not show 40,000: the budget gave the workers 224 cores, where an inline run took 4.8 ms,
 and those were full. The deciding thread was busy for 0.73 to 0.87 s in each second, which is 24 to 29 µs for each run that landed, against the 14 to 17 that we had estimated from its benchmark. So it would be the next wall, near 35,000 to 41,000.
+
+## The last trials in full
+
+The trials at scales 1 and 5 are in [the manual](../docs/performance.md#landing-agent-runs). Scale 1 had 32 machines.
+
+### With a flood
+
+The same cluster of 32, for 100 s of scale 1. From the twentieth second, one tenant offers about 4,700 more ordinary runs a second. At 55 s the leader, a store and ten workers are killed, and they return 15 to 25 s later.
+
+The cluster landed 5,607 runs a second, gave no wrong answer, refused only the flood, and restarted 7,840 runs. Commit p99 was 251 ms. Only 2 of 38 long runs had landed 20 s after arrivals stopped.
+**Fair shares were missed:** 73 of 901 windows had a tenant under 80% of its share, the worst at 78%.
+
+### At scale 10
+
+    branchyard init --allow-inline --no-cgroups --shards 80 --sequencers … --stores … --gateways … --workers …
+    branchyard bench tidewater --scale 10 --agents inline --duration 2m --drain 45s --seed 6113 --part 1/3 --meet …
+
+That offers 40,000 inline runs a second on 20M files, to 1,008 workers on 28 machines, with 20 stores of 6 cores, 6 gateways and 3 sequencers. **It landed 30,385 a second,** with no wrong answer.
+The workers' machines were full, and the leader's deciding thread was 73 to 87% busy. So it was an overload: 11% of runs were refused, added wait was 11 s at the median, commit p99 was 3.7 s, and
+46% of long runs landed. 130 of 1,101 windows were short, the worst at 69%.

@@ -30,9 +30,9 @@ These two tables were in that release's manual. The first has the cases in which
 | any tenant with a backlog | its runs compute for seconds, on a few cores. This needs no fault | 2% for a flood, and 41% for a steady tenant |
 | a flood | each of its runs reserves hundreds of files that others write | 48% of CPU, in the model |
 | any tenant | beside a flood, a window ends just after a fault, or the flood keeps reserving or rewriting the files that it uses | 0% as every gateway came back, and 16% after a blackout |
-| a tenant with few runs | one wide commit is a large part of what it asks for in a window, and has not landed by its end | 4%. 78% [at scale 1](../docs/performance.md#with-a-flood) |
+| a tenant with few runs | one wide commit is a large part of what it asks for in a window, and has not landed by its end | 4%. 78% [at scale 1](five-times-the-size.md#with-a-flood) |
 | any tenant | its runs wait at a gateway that is paused or being replaced | 64%, and 13% with every gateway paused |
-| any tenant | everyone is over their share, and runs last seconds | 69%, [at scale 10](../docs/performance.md#at-scale-10) |
+| any tenant | everyone is over their share, and runs last seconds | 69%, [at scale 10](five-times-the-size.md#at-scale-10) |
 | a small tenant | workers have room, and reservations hold up a few of its commits, or hold up the holder's tenant as much. No holder is aborted for those | 62% |
 
 Each trial ran once, on four or six cores of one busy machine. None had a wrong answer or lost a commit, and `verify` passed after each.

@@ -36,3 +36,8 @@ without the pause: it got just under the 95% of its CPU share that excuses its c
 under way there, and the runs that moved in counted against that. They now bring their places with them. It then got 96 to 97%, as without a pause, in three of three.
 
 **The cost.** A client that waits for a long run asks for the head four or five times a second. A gateway shares one call to the leader among all who ask at once.
+
+## The last trial
+
+On one busy machine with two gateways, a call that starts at a paused one is answered by the other in 0.63 to 0.64 s from the command line, and in 0.76 to 0.78 s from Python.
+Under `chaos --only pause:gateway --pace 0.3`, the smallest runs had a p99 of 359 and 428 ms, on seeds 1 and 2.

@@ -91,3 +91,27 @@ The stores took 185 to 193 µs a commit against 207 to 212, and workers the same
 Of a store's time, writing and syncing bodies is 16%, receiving 14%, applying the log 17%, lookups with their replies 20%, and rows on their way to disk 11%.
 
 Caching a worker's own commits might save 3%, with two workers. It was left out: a wrong guess about which submission had committed would be a wrong read.
+
+## Trials with more stores, and slow ones
+
+These are of release 0.2 or earlier, on one virtual AMD EPYC with 32 cores.
+
+    branchyard up --allow-inline --workers 18 --shards 24 --stores 24
+    branchyard bench tidewater --scale 0.1 --agents inline --duration 26s --drain 1s --seed 7   # and --scale 0.5
+
+One machine, three runs each, over the second half. With more stores, a run's reads go to more of them, and at these rates each is a wake-up.
+
+| runs a second | the stores' CPU for a commit, ms: with 3 | with 24 | ratio of medians |
+| ---: | --- | --- | ---: |
+| 400 | 0.9, 1.0, 1.1 | 2.6, 2.7, 2.8 | 2.7 |
+| 2,000 | 0.6, 0.7, 0.8 | 1.7, 1.8, 1.8 | 2.6 |
+
+**One slow store does not show.** On the default cluster at 400 runs a second, commit p99 was 5.0, 6.0 and 6.0 ms. With one store of the three stopped for 90 ms in every 100, for the last 11 s of 16, it was 4.6, 5.7 and 6.2.
+
+**When all are slow,** more agents lose more attempts. This is `commit-path --scale 0.3 --duration 10s` on 16 cores of the slow machine, with all three stores pinned to one of them. No run was refused.
+
+| `--concurrency` | commits/s, in three series | attempts a commit |
+| ---: | --- | --- |
+| 256 | 2,857, 3,445, 4,276 | 1.2 |
+| 1,024 | 3,785, 2,990, 3,029 | 1.6 |
+| 4,096 | 2,259, 4,375, 4,577 | 1.6 to 2.1 |

@@ -58,3 +58,19 @@ and 27.4 to 27.7 with the mount. By that reading the ratios are 0.70 and 1.64.
 **A short drain can fail the check of fairness on an idle cluster.** One quiet run of three did, at 90c6f63: `tidewater --scale 0.005 --duration 14s --drain 1s --agents inline --seed 11347`.
 A tenant is said to get none of a share of 0.2 ms of CPU. It repeats with that seed, and with `--drain 30s` no window is even saturated. The likely cause is that
 runs which the drain killed count as demand that was never met. The judge was not changed.
+
+## The commit path by role and by cores
+
+These are of release 0.2 or earlier, on one virtual AMD EPYC with 32 cores.
+In [the trial beside PostgreSQL](../docs/performance.md#the-commit-path), on a slow machine, a commit took 1.0 ms of CPU: 394 µs in workers, 293 in stores, 141 in sequencers, 91 in gateways and 77 in `bench`.
+On a quieter machine, with `--duration 5s`, and with the cluster and the load pinned to fewer or more cores:
+
+| cores | commits/s, each run | commit p99, ms | CPU for a commit, median, ms |
+| ---: | --- | --- | ---: |
+| 2 | 2,513, 2,703, 3,140 | 103 to 128 | 0.72 |
+| 4 | 5,233, 5,964, 6,633 | 58 to 76 | 0.62 |
+| 8 | 9,153, 9,791, 11,055 | 27 to 34 | 0.72 |
+| 16 | 16,759, 19,061, 19,673 | 27 to 33 | 0.73 |
+| 32 | 18,020, 21,249, 22,606 | 26 to 33 | 0.88 |
+
+Up to 16 cores, CPU is the limit and the rate grows with it. On 32, the default cluster with its 1,024 agents keeps only about 19 busy. More agents or nodes were not tried there.
