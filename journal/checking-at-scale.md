@@ -31,3 +31,10 @@ About 150 s of the second is serial. A third of the CPU computes filler, which t
 - **A new connection for each subtree** spread exports evenly, but with 10,000 small subtrees the check of 200,000 files took 13 s. Eight connections are now kept.
 - **The first parallel load filled the disk:** 1.5 GB of files wrote 55 GB. A crowded store turns some requests away, and each refusal restarted a whole transfer, so
   with 24 imports at once none finished. Only what was refused is now sent again, and the same load writes 4.4 GB for three replicas.
+
+## The time of a check
+
+This is for `tidewater` at scale 10, for ten minutes.
+
+`go test ./internal/bench/checker -run - -bench Tidewater -scale 10` times the check of such a run, with no cluster.
+On four threads of a busy AMD EPYC virtual machine it takes 9 minutes and 1,600 s of CPU, of which about 150 s cannot be divided among cores.

@@ -106,3 +106,11 @@ This was the slow machine. With `mount` it did not keep up, and all three runs f
 
 An agent that uses its mount costs 1.6 times as much, because the first look at each name is a FUSE round trip. That is how the read is recorded.
 At this rate little is batched: a sequencer's part is over ten times what it is on [the commit path](../docs/performance.md#the-commit-path).
+
+## Timing one run
+
+`TestCost` measures one run on an idle cluster: the latency of `run -- true`, the worker's CPU for a scripted run, and `grep -r` over 20,000 files against the local disk.
+
+```sh
+go test ./e2e -run TestCost -v -cost "$(which branchyard)"
+```

@@ -90,3 +90,14 @@ as scratch under `.git`, and the same script is the repair command. In `follow.p
 - An agent can be stopped early before its first refresh, since nothing says that it will ask. The scripts refresh first.
 - `submit` does not refresh first to spare an abort. A run could then be turned back without bound.
 - A change of the merge policy runs the agent again, if it has used a rule.
+
+## How the scripted agent refreshes
+
+This is what `bench --refresh` plays.
+
+A turn is the steps up to and including a think. When a refresh reports a change, the agent takes back its rewrites and replays its steps.
+It spends the think and burn time again only for turns that now see something else. What lands is the work of one ordinary pass, so the checker's rules are the same.
+
+- It rewrites existing files as it goes, so a rival can displace those edits. Its other effects cannot be taken back, and wait until its last think is over.
+- The judge of shares counts the turns that a first attempt repeats as the run's own think time, up to a second pass. Added wait does not.
+- It stops refreshing once an attempt has paid for a second pass, or might pass its time limit. It then submits, and repairs in the next attempt.

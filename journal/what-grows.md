@@ -98,3 +98,12 @@ entries among the commit's reads. Entries that an equal change may excuse cannot
 Each branch had limits, but 1,024 of them could each hold 256 MiB of drafts and as much of a reply. Making large work wait for a
 worker-wide semaphore was rejected, since an agent that never reads its reply would hold it against everyone. A shared pool that
 refuses has the same fault unless it knows tenants. So `internal/memory` refuses only a tenant that holds more than an equal part.
+
+## Timing it again
+
+How each command grows with the workspace and the history is timed from a checkout. Scale 1 has 30,000 files, of which
+10,000 are in one directory, 2,000 commits, a run that writes 500 files, and a file of 10 MiB. Scale 10 needs 2 GB of disk.
+
+```sh
+go test ./e2e -run TestGrowth -v -timeout 30m -growth 1,10
+```
