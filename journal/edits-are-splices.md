@@ -48,3 +48,16 @@ comparisons for an insertion.
 
 `SetLine` means a number, and a rewrite cannot know what its lines' numbers will be when it commits. So every rewrite
 writes one reserved name that every `SetLine` reads, even a rewrite that keeps the count.
+
+## The time of each step
+
+Times are from `go test -run - -bench . -cpu 2 ./internal/base/rope ./internal/workspace/{edit,merge,merge/policy}`, on a 32-core AMD EPYC that was
+oversubscribed by other work, so they are upper bounds.
+
+| step | where | time |
+| --- | --- | ---: |
+| `SetEntry` in a sorted `key=value` file of 1 MB, and of 10 MB. It logs 106 and 108 bytes | worker | 45 µs, 57 µs |
+| Turning a rewrite of a 1 MB file into an edit under `lines`, `keys` and `changelog` | worker | 8 ms, 22 ms, 44 ms |
+| Committing an edit that is 10,000 others behind: an append, scattered keys, items at one place | sequencer | 0.5 µs, 8 µs, 4 µs |
+| Applying one splice to a file of 1 MB, and of 100 MB | store, worker | 5 µs, 6 µs |
+| Finding a file's rule among 10,000 literal paths | worker | 0.2 µs |

@@ -79,3 +79,12 @@ On 286 real merges of lockfiles, manifests and changelogs from 14 public project
 An independent reader finds no lost edit, repeated key, syntax error or dangling reference in any result. These cases
 were used during development. `go test ./internal/merge -run RealMerges -v` prints the reason for each refusal of what
 git merges. The cases are not in the repository, and the test is skipped without them.
+
+## Running the comparisons
+
+| against | command | results |
+| --- | --- | --- |
+| `git merge-file`, on folders that each hold a real merge's `base`, `ours` and `theirs` | `go test ./internal/workspace/merge -run Mined -v -mined 'DIR/*'` | [`lines` gives git's bytes, or conflicts](ambiguous-diffs.md) |
+| each format's own tool, which must accept every merge of two random changes without changing a file | `go test ./internal/workspace/merge -run GeneratedPairs -v -tools npm,cargo,uv -projects 2 -sides 12 -first-seed 40` | [how many merge](what-a-lockfile-cannot-tell.md#with-projects-judged-whole) |
+
+The tests run Go, npm and Cargo by default. `-tools` also takes `bun`, `pnpm-catalog`, `gradle`, `yarn-berry`, `bundler` and `poetry`, among others.
