@@ -65,3 +65,34 @@ machine, none landed in ten minutes. We did not trace it. The likely cause is th
 another. Gaps are now followed in strides, from a list of changes that a worker's searches share, and a scan keeps its place for 16 pages. The two were changed together.
 
 As built, there is one lull at a time, and a rest as long after each. If the worker did not return, the rest is four times as long.
+
+## The steps of validation, with their settings
+
+1. Stores scan their own shards, on half of their cores at most. The worker applies ignore files and the branch's changes.
+2. The worker keeps a hash for each hit. Every few seconds, and before it commits, it tries the search on just the paths that have changed.
+   After an import, or a burst of 262,144 changes, it scans again. Where the run had edited a file under a merge rule before it searched, the search is tried on the merged file.
+3. The leader sees no bodies. It commits the run only if nothing under the search's directory, and no ignore file above it, has changed since the
+   version to which the worker has followed.
+4. In a busy directory something always has. The leader then holds back commits to it while the worker catches up and submits again.
+   It does so for one run at a time, and for half of the time at most. A commit that was parked keeps its turn meanwhile. Other commits go on.
+5. Such a pause ends after 50 ms if the worker has not returned. The run's next is twice as long, up to 1.6 s, and missing eight counts as a conflict.
+6. A sixth attempt [reserves](../docs/reservations.md) as much of the directory as its tenant may read before it searches, so it cannot lose. Commits there wait until it ends.
+
+## Times beside rg
+
+Measured on one 32-core machine with the default local cluster, on files of 2 KiB on average. Times are medians of five, or of three at 2M files, beside rg 13 on a warm local disk.
+
+    branchyard up && go run ./internal/check/searchload -dir /tmp/tree -files 200000
+
+| command | 200,000 files: in a run | on disk | 2M files: in a run | on disk |
+| --- | ---: | ---: | ---: | ---: |
+| `rg -l task77End` | 165 ms | 323 ms | 1.5 s | 3.5 s |
+| `rg -ni 'TASK7+7end'` | 193 ms | 404 ms | 1.8 s | 3.9 s |
+| `rg -c '\w{4}\d{6}'`, which has no literal and matches half of the files or more | 533 ms | 490 ms | 9.1 s | 4.7 s |
+| `rg --files -g 'file77*'` | 80 ms | 154 ms | 0.5 s | 1.4 s |
+| `rg --files`, while the machine was busy | 546 ms | 348 ms | not measured | |
+
+A search of content is charged about 7 µs a file: 1.4 s of CPU at 200,000 files, and 16 s at 2M.
+
+200 agents started at once, searched the smaller tree from the root, thought for a minute and edited their own file. They landed in 200 attempts, and took 22 ms from exit to commit at
+the median. The 1,000 commits a second to the same tree beside them took 18 ms at the median, 77 ms at p99 and 388 ms at p99.9.
