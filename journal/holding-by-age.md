@@ -144,3 +144,12 @@ It also agrees at full size and at pace 1, with agents that refresh. Each row is
 
 The excess comes with attempts that are stopped before their write. Such a run's retry declares no write, so it starts beside its rivals, and the oldest stops it again.
 If that happened to all but one in each round until the fifth attempt, eight would pay 80 + 70 + 60 + 50 + 40 = 300. That is reasoned, and was not reproduced. Letting a second attempt reach its end should bound it.
+
+## The rule as built
+
+A run works in turns if no one pause between its reads took a third of an attempt. After its first abort, the attempt that began first wins.
+
+- A retry starts once no such holder has read what it writes, or is going to write what it read. It does not wait at a file that is never free.
+- A commit waits for the holders that began before it, and aborts the rest.
+- A run that takes under a 64th as long as a holder does not wait for it.
+- A fifth attempt gives way only to an older fifth attempt, an [urgent commit](../docs/reservations.md#urgent-commits) or the token. It lets parked commits land before it starts.

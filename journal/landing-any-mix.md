@@ -80,3 +80,31 @@ three longest thinks to drain, the slowest 649 s. We did not explain each. Those
 
 On one machine with real sandboxes, seeds 60001 to 60003 for 45 s landed every run, and so did the trace of editors. Two of the three broke the promise of shares for a tenant that was due
 6 or 7 commits in a window, at 66% and 71%. The rule for shares does not act on so few.
+
+## The finer rules and their thresholds
+
+[The manual](../docs/reservations.md) has the rules that a user can notice. These decide the rest.
+
+- **Merged files.** Before the sixth attempt, a hold on a file under a [rule](../docs/merging.md) covers only the lines or entries at stake,
+  for typed calls and for rewrites in the mount. A run that depends on the whole file holds the whole file.
+- **Late writes.** A file that a run first touched after its longest pause is locked only when the next attempt comes to it. So a counter
+  that is updated after a minute of thinking is held for milliseconds. That needs a snapshot that can advance, so it does not apply after an edit to a merged file.
+- **Slow attempts.** On a busy cluster, a run that has outlasted all but 1.5% of others holds what it has read, and so does a fourth attempt. These holds give way
+  to larger and earlier writers. All but a fourth attempt's stop counting as parked commits near 1% of all commits. No writer waits over a minute for them, and a run that keeps its work takes none.
+- **Hung runs.** Those holds lapse when the attempt is twice as old as a slow one, and on a busy cluster so does the turn at a file of a run that has never reached its end.
+  Such a run's fourth attempt is not stopped early, so a run that hangs meets its time limit before it would reserve.
+- **Early stops.** Otherwise a doomed attempt is stopped at once. It goes on while it is still finding many new paths, and to its end if the run keeps losing one file
+  and has not yet shown whether it writes it.
+
+Those who wait take turns like this:
+
+- A run that waits to start holds no sandbox and no lock. One that waits for a late write waits in its sandbox.
+- A parked commit does not lock its reads. It is validated again every two seconds, and if it has gone stale, its run waits for the holder before it runs again.
+- Readers and writers alternate. Once a writer waits, runs that need to hold any of the same reads queue as a batch. When the holders have ended, the
+  waiting writers get up to half as long as the holders took, and then the batch starts together.
+- A batch does not start while a commit that was parked in that turn still waits. So a parked commit waits for the holders that were there when it came,
+  including any time for which those are parked themselves.
+- A writer that has to run again and misses its turn waits for the next batch as well. If all its writes are late, it thinks while that batch does, and then waits in its sandbox.
+  A run with a hundred or more late writes does so from its first abort.
+- After an attempt has waited for a message, the next takes each hold only as it comes to it, so that it cannot park the sender.
+- In a deadlock one waiter is let past. So are those that wait in their sandboxes for a holder which has had none for 20 s. A holder is aborted only if a commit then changes what it holds, and that falls on the holder with the fewest aborts.
