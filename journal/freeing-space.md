@@ -30,3 +30,10 @@ the old body writes it, and pieces of 64 KiB or less are never linked, so that s
 The danger is a scrub that deletes a segment just as a link is made to it. Three guards prevent that: a link with no row yet spares its
 target, a restart finds such links again, and none is made to a segment that is being emptied. With any one removed, a test in
 `internal/replica/share_test.go` fails.
+
+## The settings of collection
+
+A pass empties and deletes the segments that are less than half live, or on a disk that is low, those that are a sixteenth garbage. It takes the emptiest first, and only
+as many at a time as the disk has room to move. It looks at 131,072 receipts of each shard, and the next pass goes on from there.
+
+To write links, a store remembers where its last 250,000 to 500,000 large pieces are. It learns them again as it scrubs after a restart.

@@ -69,3 +69,13 @@ after a start. `verify` passed after both.
 
 **Still open.** Nothing slows commits for a store that applies the log more slowly than it grows. A store that restarts in
 the middle of a copy keeps the bodies, and reads the rows again.
+
+## The pace of copies and scrubs
+
+A store copies up to six shards at once. One that is joining a shard rests between pages while staging is slower than usual, on it or on its peer.
+
+A scrub reads every row and piece, starting 15 seconds after the store does and 10 minutes after the last one ended. It
+rests 50 times as long as it works, or 3 times if there is a horizon, the disk is low, or it is the first after a restart.
+A start reads no old bodies, so flipped bits go unnoticed until a read or a scrub meets them.
+
+A piece that no peer can replace is asked for twice a second.
