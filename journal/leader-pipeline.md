@@ -116,3 +116,7 @@ An empty cell was not tried. The simulation's imports are small and rare, and a 
 The second has the same effect as reading the position after the lookups. That one stays among the simulation's planted bugs.
 `TestEveryKindOfWaitTogether` also runs two leaders on the same calls, one with a pipeline that lags at random, and compares their logs, replies and snapshots.
 A race between the sealer and the deciding thread cannot show in one thread. A cluster built with the race detector ran `scramble`, `hot-files` and `commit-path`, and reported none.
+
+## Changes of membership
+
+A batch is given its index before it is [sealed](../docs/ledger.md#the-deciding-thread), so a change of membership waits until the batches before it are proposed.

@@ -57,3 +57,23 @@ and in a C program with none of our code, `fdatasync` then returned 0 for lost b
 A higher floor is always safe, and costs only time. Keeping it for as long as the witness is in touch would stall behind a one-way
 partition. So a new life holds out for the newest log that it has heard of for 1.5 s, or until it hears a leader (208a903).
 The same story in the simulated world loses the entry without that, and keeps it in 20 seeds of 20 with it.
+
+## Running the model
+
+`go test ./internal/check/rejoinspec -voters 5 -v` visits every state of a model of the rule: two terms, one restart with any earlier disk,
+up to five voters (13.6 million states). It also shows a story that ends badly for each part of the rule left out. The model
+has no membership changes; the [simulation](../docs/simulation.md) has.
+
+## The timers of elections
+
+| timer | value |
+| --- | --- |
+| heartbeat | 50 ms |
+| silence after which a follower will vote for another | 300 ms |
+| silence after which it asks for votes | 350 to 550 ms |
+| after an election that chose nobody | 100 to 300 ms, doubling with each failed term |
+| a leader with no majority steps down | 1 to 2 s |
+| a leader busy with one huge call keeps its followers quiet for up to | 10 s |
+| a leader whose disk is stuck hands over | 2 s |
+
+A long message that is arriving from the leader counts as hearing from it. A deposed leader votes while it rebuilds its state, and stands for election only afterwards.
