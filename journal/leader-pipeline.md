@@ -120,3 +120,27 @@ A race between the sealer and the deciding thread cannot show in one thread. A c
 ## Changes of membership
 
 A batch is given its index before it is [sealed](../docs/ledger.md#the-deciding-thread), so a change of membership waits until the batches before it are proposed.
+
+## The stages, and how to time them
+
+    decode and screen (any thread) -> decide (one) -> seal and encode (one) -> Raft
+                 ^                        |
+                 +------ index (one) <----+
+
+| stage | what it does |
+| --- | --- |
+| screen | notes how many changes the index has, and then looks the call's reads up there |
+| decide | looks only at the changes since then, which fit its cache, and makes the verdict |
+| seal | computes the chain of hashes, and encodes the batch |
+| index | adds the changed keys and the ended ids to tables that any thread may read |
+
+The log, the replies and the snapshots are the same however far a stage lags. A call that was screened too long ago, or
+in an earlier term, is looked up again. A follower likewise has other threads decode the log and write its index.
+A small batch stays on one thread, since waking another would cost more.
+
+    go run ./internal/check/loadmodel -scale 10 -duration 1m -drain 0s -record calls     # 2 GB
+    go test ./internal/sequencer -run none -bench DecidingThread -benchtime 1x -calls $PWD/calls
+    go test ./internal/sequencer/ledger -run none -bench Stalls -benchtime 1x
+
+The first benchmark times the thread on the calls of `tidewater`, and the second its longest steps with a million live runs.
+[performance.md](../docs/performance.md#what-would-break-first) has the figures.

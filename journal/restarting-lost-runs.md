@@ -32,3 +32,16 @@ Seven were killed, by the second fault in a row that struck them. Of 300 simulat
   old one. The simulation found that at seed 26, and `chaos` within a minute.
 - The planted bug, a lost worker that commits a restarted run, went unseen in 100 seeds. Chance never brought a worker back
   while the new attempt was live. A story now does, and catches it in its first seed.
+
+## The steps as built
+
+1. The leader logs that the run is orphaned. Its reservations are released, its worker is no longer heard, and `runs` shows it as `restarting`.
+2. A gateway that has the request sends it to a worker, the lost one only if no other is up. There it is accepted at once and goes before its tenant's queued runs. The one that placed the run keeps the request until the run ends, even if the
+   client detached or went away. So does any to which the client sends it again. One that is stopped in order hands its requests to another.
+   One that shares a zone or a machine with the worker gives a copy to a gateway elsewhere, before it lets the client detach.
+   If either of the two stops or is lost, the other makes a new copy. The log has only a digest, which the request must match.
+   While the run goes well, the gateway waits at its worker and costs the leader nothing.
+3. That worker's acceptance gives the run a new serial. Attempts and staged bodies are named by serial, so the lost ones stay garbage.
+
+An open branch that [moves](../docs/open-branches.md#faults) is not restarted. The leader logs its new worker, and it keeps its serial, attempt and reservations.
+The old worker then closes the move's number. That either finds it fenced, or rules out a late acceptance.

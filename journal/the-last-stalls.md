@@ -54,3 +54,9 @@ A waiter that others wait for followed its whole chain each time that it went to
 
 A walk of bounded length, with the timers finishing long ones, would still cost a pass over the waiters, and would leave deadlocks standing for seconds.
 Writing the test showed a worse case. A cycle through a line of 1,000 was broken one place at a time, in 1,001 tries. The waiter now passes the whole line.
+
+## Work that is spread over time
+
+When many workers fall silent together, each batch loses only a few of them.
+A run that waits for a reservation asks again every 2 s, or less often when over 5,000 wait. `kill --tenant` ends 4,096 runs in each
+batch, and none of that tenant's commits lands in between.

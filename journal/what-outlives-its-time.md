@@ -60,3 +60,15 @@ With three voters, the leader and the leaver could commit the removal and what f
 The seeds are the simulation's first 20 of that story, at `53c1b67`. The obvious fix is not enough, because a voter can be cut off between the check and the commit.
 Joint consensus would do as well, but needs a new kind of log entry, and the [rejoin rule](rejoin-rule.md) knows one set of voters. It was not built.
 The check stays, since without it a removal would stop commits until the straggler came back.
+
+## Each kind of late call
+
+| call | why a late copy changes nothing |
+| --- | --- |
+| accepting a run, an import or a policy | its id is live or has a receipt, or its refusal is remembered |
+| a restart | it is accepted only while the run has no worker, and only from a worker whose lease is current |
+| an attempt's calls | they name the run's serial, the attempt and the worker's incarnation |
+| a kill, or a change of a tenant, a node or the history kept | its [fence](../docs/api.md#what-callers-can-rely-on) names a subject and a log index, and a call on that subject has been decided since. Calls that fail or change nothing count too. The last 4,096 are remembered, and a call older than those is turned away |
+| a kill of queued runs | the worker asks the leader whether the fence is still open |
+| a node's first heartbeat | it must name the incarnation that it displaces |
+| adding or removing a sequencer | it names the membership that it changes |
