@@ -67,3 +67,40 @@ and reserved is never held. With runs of 3 s that read last, the 26 seeds with a
 | holders that yielded to another tenant | 139 | 0 |
 
 With the second validation of a held commit taken out of the ledger, 4 of those seeds failed, each for a stale read. Killing a holder for `fairness` is not counted.
+
+## The stories
+
+A story lines up faults that chance would not, while the random ones go on. The seed's remainder by 24 picks it.
+
+| remainder | story |
+| ---: | --- |
+| 0, 1, 2 | Commits are parked with their bodies on two replicas. One of those rots, sets its data aside, or has the shard move away and back. Once it has healed, the other loses its disk |
+| 3 | A new store is cut off in the middle of a copy until the shard is taken away, and is then given it again |
+| 4 | A voter is removed while another hears nothing from the leader, which then loses its disk |
+| 5 | The operator gives orders and undoes them, while calls come late |
+| 6, 7 | Under load, power fails everywhere; or the only other copy of the log's end is replaced by an old disk |
+| 8 | Power fails in an 800-file commit, at each step in turn |
+| 9 | A worker is paused until its runs have started again elsewhere, and then races the new attempts |
+| 10, 11, 21 to 23 | One tenant floods small workers for 20 s, with long runs whose commits are paced, or with runs that reserve a bystander's files. The leader is killed meanwhile |
+| 12 | One zone of three is lost under load. Its stores never return, and every shard must get three replicas again |
+| 13 | Runs take snapshots, and others start from those and race them. Some are open branches that move between workers |
+
+## The planted bugs
+
+Each is planted from the simulator's side of the real code's ports, and must be caught for its own reason.
+
+| bug | how it is planted | how it shows |
+| --- | --- | --- |
+| acknowledging before the sync | each sync of the log takes effect at the next write | the log forks after a power loss |
+| reading past a replica's position | a store that is behind answers with what it has | a read is not the replay's |
+| ignoring listings | listings are dropped from a commit's reads | a run saw a state that was not current |
+| landing a snapshot without validating its marker | the family's marker is dropped from a commit's reads | a snapshot's effects land twice |
+| an unfenced worker | it has an ended run accepted again, and commits | a second receipt |
+| a lost worker that commits a restarted run | it submits in the new attempt's name | an attempt other than the latest commits |
+| voting straight after a restore | the operator's override is on at every start | the log forks |
+| applying an operator's call late | gateways leave the fence off | an order takes effect after its answer |
+| applying a first heartbeat late | it displaces whoever has the name | a name goes back to an earlier incarnation |
+| proofs that outlive damage, setting data aside, or a move | the store keeps its incarnation through that | no store has a committed body |
+| a copy that outlives a drop | it goes on from its page | a replica lacks files or receipts |
+| removing a voter before the others have caught up | the leaver's answers count for one that stays | the log forks |
+| screening at a position that the index has not reached | the position is raised by up to seven changes | a run saw a state that was not current |
