@@ -60,3 +60,12 @@ It was not measured at full scale.
 Stamps come from the leader's clock, so they need not rise with versions. A binary search would then pick any of several boundaries,
 and testing each commit's stamp would undo commits that are not consecutive. Walking back to the first earlier stamp gives one answer,
 and never takes a commit that `log` shows as older. It costs a scan of the commits since then, which a revert makes anyway.
+
+## When a rule is offered
+
+For a contended file, the dashboard tries each [merge rule](../docs/merging.md) on the edits of up to six of its conflicts, and shows the best
+as lines to add at the end of the policy. Those keep the file's `check` and `readers`.
+
+A rule lands what a run first wrote, where a conflict would have let it think again. So the dashboard compares each lost attempt with
+the run's last. It offers no rule if a run then wrote something else, or left the file alone. `append` and `changelog` merge any
+two additions, so it offers them only once it has seen a run whose addition did not depend on the winner's. For `append`, that run must also not have read the file.

@@ -50,3 +50,13 @@ is too late for the runs lost in the first. So a restart also avoids the worker 
 - Gateways and clients still keep their own records of which peers answer, and their own retry loops.
 - A worker's evidence is whether stores answer it, and not whether its bodies are synced.
 - If the disk under a store hangs, the whole process often stops. It is then replaced as a silent one. The cause is not known.
+
+## The thresholds as built
+
+| a node is stalled when | after | it then | and if that goes on |
+| --- | ---: | --- | --- |
+| a store does not apply and sync the log | 15 s | gets no more shards | its shards are copied elsewhere, 15 s later |
+| a store's copy of a shard does not advance | 15 s | loses the copy to another store | it is tried again after 15 s, and then at doubling intervals up to 4 minutes |
+| a worker cannot reach a majority of a shard's stores, though they are up | 10 s | gets no new runs | its runs start again elsewhere, 10 s later |
+| a worker loses its runs three times in 2 minutes | at once | gets no new runs | it gets them again once it has stayed up for 30 s |
+| any node's disk does not answer | 10 s | as above, if it is a store or a worker | replace a sequencer or a gateway yourself |
