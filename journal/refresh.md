@@ -101,3 +101,8 @@ It spends the think and burn time again only for turns that now see something el
 - It rewrites existing files as it goes, so a rival can displace those edits. Its other effects cannot be taken back, and wait until its last think is over.
 - The judge of shares counts the turns that a first attempt repeats as the run's own think time, up to a second pass. Added wait does not.
 - It stops refreshing once an attempt has paid for a second pass, or might pass its time limit. It then submits, and repairs in the next attempt.
+
+## When the leader is asked
+
+If nothing changed, a gateway answers a refresh. That takes about 1 ms, or 10 at a busy gateway.
+The leader is asked for an attempt that has read over 4,096 keys, for a dry run, and after any change where the agent has searched.
