@@ -46,7 +46,7 @@ option, and maps a lone file into memory, which changes what it says of a zero b
 
 ## Measured
 
-The figures of today are in [the manual](../docs/search.md#what-it-costs). A scan beats `rg` because it opens no file and walks no directory: each costs one row and one read.
+The figures are [below](#times-beside-rg). A scan beats `rg` because it opens no file and walks no directory: each costs one row and one read.
 A whole listing loses, since one thread hashes, sorts and encodes every name. So does a search that matches most files.
 The listing took 734 ms against 315 on a quiet machine, and 841 against 369 on a busy one. Sorting by runs, fewer allocations and a lazier collector in the shim,
 measured only together and on the busy one, brought that to 546 against 348. At 2M files the benchmark's time ran out during the listing, before those changes.
