@@ -38,3 +38,9 @@ so it could do that twice. That fits the 2.3 s and 5.0 s of an earlier trial, th
 Such a call now fails after a second, and one node's silence has every idle connection probed. The two were measured only
 together. Giving the whole connection up sooner would send all of a worker's long runs to the leader at each stall.
 Failing at 0.3 s would send many runs twice on a busy machine.
+
+## How a worker reaches the leader, and when it is passed over
+
+Up to 16 workers call the leader themselves. In a larger cluster, gateways relay those calls. Each worker has its own gateway,
+chosen by a hash of their names, and uses another only while that one cannot reach the leader. A gateway stops placing runs on a
+worker that has been silent for 0.3 to 1.3 s, the longer in a larger cluster. Runs that it had just placed there go elsewhere 0.7 s later.

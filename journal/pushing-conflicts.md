@@ -63,3 +63,9 @@ cold too, which was a sixth of the thread. A further 7% went to looking up every
 The benchmark, on three machines, one run each: 12.3, 17.2 and 11.2 µs before, and 8.3, 14.7 and 9.9 after.
 
 Encoding a whole batch while the next is decided was reasoned and not built. The ledger must know a batch's index when it seals it, and a change of voters may take an index in between.
+
+## The settings as built
+
+While an agent works, its worker subscribes to the keys that it has read, at a gateway. Gateways follow the keys that each batch of
+the log changes, and tell the worker within about 0.1 s. The attempt then asks the leader, and stops if it is doomed. Such a message is only
+a hint: in case one is lost, an attempt also asks every 15 s. One that has read over 4,096 keys asks every 4 s instead of subscribing.

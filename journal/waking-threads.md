@@ -76,3 +76,9 @@ None of those could be told from the first row, so none was kept as a fixed sett
 A tenth of the cores' time is idle, because runs move in batches. More seats fill little of it, and lose more attempts. The
 worker is the largest role, and nothing in it passes 5%. It allocates 57 KB in 240 objects for a commit, and its cache
 misses the processor's on nearly every file.
+
+## What a busy process batches
+
+Waking a thread costs more than handling a message, so a busy process batches its work. Connections combine their writes and replies,
+gateways send runs that need no sandbox to a worker in groups, and the leader logs a batch every 2 ms. Each adds 1 to 4 ms,
+and an idle process does none of it. A process also keeps to as few threads as its load needs, and takes the rest within 0.2 s when work comes.
