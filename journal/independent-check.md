@@ -720,3 +720,17 @@ It passes with the binary as it ships. Two guesses were wrong: it also fails alo
 - The manual's times: an election in half a second and a lease of 10 s. `check` allows 5 s without a commit, and three minutes for a receipt.
 - Upgrades between versions, revoked tokens, large imports, the HTTP interface with JSON, and the Python client.
 - Clusters of three sequencers, more than about 2,000 commits a second, trials longer than 15 minutes, and the figures for speed.
+
+## The trials of release 0.3
+
+Each trial ran once at b8dae17, on four cores of one busy machine. None had a wrong answer or lost a commit, and `verify` passed after each.
+**Three of the four missed promise 4**, and therefore exit 1.
+
+| load | seed | faults | commits | promises 1, 2, 5, 6 | promise 3: the flood's runs with no answer in 3 minutes | promise 4: short windows | the worst share |
+| --- | --- | --- | ---: | --- | --- | --- | ---: |
+| `full` | 8401 | 81 of `basic` | 32,426 | held | **133** | **3,010 of 3,412** | 4% |
+| `sandboxes` | 8402 | 84 of `basic` | 24,665 | held | **726** | **884 of 3,668** | 15% |
+| `cpu` | 8403 | 62 of `basic` | 8,859 | held | none | **3,059 of 4,026** | 2% |
+| `commits` | 8404 | 17 of `changes` | 230,759 | held | none | none of 3,431 | 81% |
+
+The unanswered runs had been [queued](../docs/tenants.md#queued-runs). At the end 132 of them had a receipt, each within 25 s of its acceptance, and the cluster did not know the rest.
