@@ -119,7 +119,7 @@ A race between the sealer and the deciding thread cannot show in one thread. A c
 
 ## Changes of membership
 
-A batch is given its index before it is [sealed](../docs/ledger.md#the-deciding-thread), so a change of membership waits until the batches before it are proposed.
+A batch is given its index before it is sealed, so a change of membership waits until the batches before it are proposed.
 
 ## The stages, and how to time them
 
