@@ -18,7 +18,7 @@ A study before the work measured where the thread's time goes, and what each des
 
 ## How it works
 
-[The manual](../docs/ledger.md#the-deciding-thread) has the stages. These are the choices within them.
+[A later section](#the-stages-and-how-to-time-them) has the stages. These are the choices within them.
 
 **The latest changes are a ring with hash chains,** as in a compressor. The prototype had a cache of four-way sets, and
 scanned the unindexed batches when a key had been pushed out. A ring is exact by itself. A screening is then just a count of
