@@ -314,6 +314,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A shard with no replica up was copied](copy-with-no-source.md) | stores | fixed |
 | [A gateway with no signer gave no reason](gateway-with-no-signer.md) | gateways | fixed |
 | [A parallel write could end a run that was following a search](parallel-write-fails-a-check.md) | workers | fixed |
+| [A secret that overlapped another showed if a write ended inside it](overlapping-secret-split.md) | workers | fixed |
 | [A run could commit after a request to its mount had panicked](commit-after-a-panic.md) | workers | fixed |
 | [Files with no name filled a worker's disk](nameless-files-fill-the-disk.md) | workers | partly fixed |
 | [A check passed after its tool was killed for memory](check-passes-after-a-kill.md) | workers | fixed |

@@ -65,7 +65,8 @@ func (s Set) scan(text []byte, more bool) (safe, held []byte) {
 	first := s.firstMatch(text)
 	safe = text[:first:first] // it is copied only if it grows
 	// Secrets may overlap, so each position is tried, and hiddenTo is where the matches so far end.
-	for at, hiddenTo := first, 0; at < len(text); at++ {
+	// lastMatch is the start of the one that ends there.
+	for at, hiddenTo, lastMatch := first, 0, 0; at < len(text); at++ {
 		rest := text[at:]
 		for _, secret := range s {
 			switch {
@@ -74,8 +75,13 @@ func (s Set) scan(text []byte, more bool) (safe, held []byte) {
 				if at >= hiddenTo {
 					safe = append(safe, maskText...)
 				}
-				hiddenTo = max(hiddenTo, at+len(secret))
-			case more && at >= hiddenTo && bytes.HasPrefix(secret, rest):
+				if at+len(secret) > hiddenTo {
+					lastMatch, hiddenTo = at, at+len(secret)
+				}
+			case more && bytes.HasPrefix(secret, rest):
+				if at < hiddenTo { // the match that it overlaps is held too, and gets its mask again
+					return safe[:len(safe)-len(maskText)], bytes.Clone(text[lastMatch:])
+				}
 				return safe, bytes.Clone(rest)
 			}
 		}
