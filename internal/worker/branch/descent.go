@@ -20,12 +20,14 @@ type vouched struct {
 // target, since whatever is above something that exists is a directory.
 func (f FS) PrefetchDescent(dir, target string) {
 	b := f.Branch
-	b.mu.Lock()
-	if !b.wouldAsk(target) {
-		target = dir
-	}
-	version, snapshot, asks, aged := b.version, b.snapshot, b.wouldAsk(target), b.shouldAdvance()
-	b.mu.Unlock()
+	version, snapshot, asks, aged := func() (uint64, Snapshot, bool, bool) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if !b.wouldAsk(target) {
+			target = dir
+		}
+		return b.version, b.snapshot, b.wouldAsk(target), b.shouldAdvance()
+	}()
 	if !asks {
 		return
 	}

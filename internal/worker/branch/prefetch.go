@@ -16,10 +16,7 @@ const maxAhead, maxPrefetchedDirs, maxDirsWithEntries = 512, 32, 6
 // records nothing: each is admitted and recorded if it is asked for, like any other. The branch goes on meanwhile.
 func (f FS) Prefetch(paths []string) {
 	b := f.Branch
-	b.mu.Lock()
-	version, snapshot := b.version, b.snapshot
-	paths = slices.DeleteFunc(paths, func(path string) bool { return !b.wouldAsk(path) })
-	b.mu.Unlock()
+	paths, version, snapshot := b.toFetch(paths)
 	if len(paths) == 0 {
 		return
 	}
@@ -29,6 +26,13 @@ func (f FS) Prefetch(paths []string) {
 	if err == nil && b.version == version {
 		b.keepAhead(paths, found)
 	}
+}
+
+// toFetch returns those of paths that are not at hand, in their order, and where to look them up.
+func (b *Branch) toFetch(paths []string) (lacking []string, version uint64, snapshot Snapshot) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(paths, func(path string) bool { return !b.wouldAsk(path) }), b.version, b.snapshot
 }
 
 // StatWouldAsk reports whether a Stat would wait for the stores.

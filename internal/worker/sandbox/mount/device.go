@@ -100,6 +100,17 @@ func (d *Device) failAfterPanic(cause any) fuse.Status {
 	return fuse.EIO
 }
 
+// guard makes a fetch outside a request's handler. If that panics, the branch fails and the worker goes on.
+func (m *Mount) guard(fetch func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a fetch for the workspace's mount panicked", "cause", cause, "stack", string(debug.Stack()))
+			m.fs.Fail(fmt.Errorf("a fetch for the workspace's mount panicked: %v", cause))
+		}
+	}()
+	fetch()
+}
+
 func (d *Device) use(m *Mount) { d.RawFileSystem, d.serving = m, m }
 
 // Serve makes the top folder's name stand for a branch, until the Mount is closed. The last one must have been swept.

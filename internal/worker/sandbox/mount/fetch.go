@@ -107,9 +107,9 @@ func (m *Mount) fetch(needs needs) {
 	}
 	var others sync.WaitGroup
 	for _, call := range calls[1:] {
-		others.Go(call)
+		others.Go(func() { m.guard(call) })
 	}
-	calls[0]()
+	m.guard(calls[0])
 	others.Wait()
 }
 
@@ -121,7 +121,8 @@ func (m *Mount) fetchRange(wanted fileRange) {
 	}
 	var others sync.WaitGroup
 	for ahead := int64(storeapi.PageSize); ahead <= wanted.ahead; ahead += storeapi.PageSize {
-		others.Go(func() { m.fs.PrefetchRange(wanted.path, wanted.offset+ahead, 1) })
+		fetchPage := func() { m.fs.PrefetchRange(wanted.path, wanted.offset+ahead, 1) }
+		others.Go(func() { m.guard(fetchPage) })
 	}
 	m.fs.PrefetchRange(wanted.path, wanted.offset, wanted.length)
 	others.Wait()

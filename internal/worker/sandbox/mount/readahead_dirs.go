@@ -52,7 +52,7 @@ func (m *Mount) readDirsAhead(r request) {
 			next.prefetched = true
 			path := m.nodes.path(next)
 			m.dirsAhead.running.Go(func() {
-				r.fs.PrefetchDir(m.dirsAhead.ctx, path, files)
+				m.guard(func() { r.fs.PrefetchDir(m.dirsAhead.ctx, path, files) })
 				<-m.dirsAhead.places
 			})
 		default:
