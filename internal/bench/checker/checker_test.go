@@ -132,6 +132,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"two restarts":            {func(s *serial) { s.record("pins").Attempts = 3 }, "receipt"},
 		"interrupted by nothing":  {interrupted(1, "", fairness.LeaderLost), "receipt"},
 		"interrupted by a shard":  {interrupted(2, "", fairness.NoMajority), ""},
+		"interrupted too often":   {interrupted(3, "", fairness.NoMajority), "receipt"},
+		"another tenant's outage": {interrupted(1, "", fairness.NoMajority, "another"), "receipt"},
+		"more stops than listed":  {interrupted(3, "w", fairness.WorkersLost), "receipt"},
 		"one stopped worker":      {interrupted(1, "w", fairness.LeaderLost), ""},
 		"unlisted stops":          {interrupted(2, "w", fairness.LeaderLost), "receipt"},
 		"listed stops":            {interrupted(2, "w", fairness.WorkersLost), ""},
@@ -165,11 +168,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// interrupted forges a run's interruptions, and one fault that lasts throughout.
-func interrupted(times uint32, lostWorker string, fault fairness.FaultKind) func(*serial) {
+// interrupted forges a run's interruptions, and one fault in its last two seconds.
+func interrupted(times uint32, lostWorker string, fault fairness.FaultKind, tenants ...string) func(*serial) {
 	return func(s *serial) {
 		r := s.record("pins")
 		r.Attempts, r.Interruptions, r.LostWorker = times+1, times, lostWorker
-		s.history.Faults = []fairness.Fault{{Kind: fault, To: microseconds(r.EndedUs)}}
+		ended := microseconds(r.EndedUs)
+		s.history.Faults = []fairness.Fault{{Kind: fault, From: ended - microseconds(2e6), To: ended, Tenants: tenants}}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/fairness"
@@ -41,8 +42,8 @@ func checkReceipts(history *History, verdict *Verdict) {
 		if r.Restarts() > 1 {
 			verdict.Add(KindReceipt, r.ID, "it started again more than once: of its %d attempts, %d conflicted", r.Attempts, r.ConflictAborts)
 		}
-		if r.Interruptions > 0 && !history.explainsInterruptions(r) {
-			verdict.Add(KindReceipt, r.ID, "%d of its attempts were interrupted, which no listed fault explains", r.Interruptions)
+		if r.Interruptions > 0 && int(r.Interruptions) > history.explainedInterruptions(r) {
+			verdict.Add(KindReceipt, r.ID, "%d of its attempts were interrupted, more than listed faults explain", r.Interruptions)
 		}
 		if !history.PlainRetry && (r.ConflictAborts > maxConflictAborts || r.Reason == api.ReasonConflict) {
 			verdict.Add(KindAborts, r.ID, "it was %s after %d aborts for conflicts", r.Outcome, r.ConflictAborts)
@@ -50,17 +51,24 @@ func checkReceipts(history *History, verdict *Verdict) {
 	}
 }
 
-// explainsInterruptions reports whether a shard may have been out of a run's reach, or its workers were stopped.
+// explainedInterruptions allows a run one for each loss of workers, and one for each second of an outage.
 // The loss of a single worker needs no listed fault.
-func (h *History) explainsInterruptions(r *Record) bool {
+func (h *History) explainedInterruptions(r *Record) (count int) {
 	lostWorker := r.LostWorker != "" || r.Reason == api.ReasonWorkerLost
-	if lostWorker && r.Interruptions == 1 && r.Restarts() == 0 {
-		return true
+	if lostWorker && r.Restarts() == 0 {
+		count++
 	}
-	return slices.ContainsFunc(h.Faults, func(f fairness.Fault) bool {
-		mayInterrupt := f.Kind == fairness.NoMajority || f.Kind == fairness.WorkersLost && lostWorker
-		return mayInterrupt && f.From < microseconds(r.EndedUs) && f.To > microseconds(r.SentUs)
-	})
+	for _, f := range h.Faults {
+		switch {
+		case f.From >= microseconds(r.EndedUs) || f.To <= microseconds(r.SentUs):
+		case len(f.Tenants) > 0 && !slices.Contains(f.Tenants, r.Tenant):
+		case f.Kind == fairness.NoMajority:
+			count += int((f.To - f.From) / time.Second)
+		case f.Kind == fairness.WorkersLost && lostWorker:
+			count++
+		}
+	}
+	return count
 }
 
 // checkRealTime checks that each run saw every commit that was acknowledged before it was sent.

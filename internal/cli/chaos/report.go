@@ -157,10 +157,16 @@ func (r *Report) Print(out io.Writer) {
 
 // notices returns how many times a run may have lost a worker that had been told to stop.
 func (r *Report) notices(record *checker.Record) (count uint32) {
+	lastHadNotice := false
 	for _, f := range r.Faults {
 		if f.action.name == preempt && f.during(record) && record.LostWorker != "" {
 			count++
+			lastHadNotice = lastHadNotice || slices.Contains(f.Nodes, record.LostWorker)
 		}
+	}
+	// A receipt names only the last worker that was lost. If the run landed with its restart unused, that had notice too.
+	if record.Outcome == api.Committed && record.Restarts() == 0 && !lastHadNotice {
+		return 0
 	}
 	return count
 }

@@ -51,10 +51,13 @@ func TestOnlyAPreemptedWorkerInterruptsRuns(t *testing.T) {
 		Faults: []*Fault{
 			{action: action{name: preempt}, target: "worker", Nodes: []string{"w"}, StartedS: 1, SettledS: 4},
 			{action: action{name: "kill"}, target: "worker", Nodes: []string{"w"}, StartedS: 50, SettledS: 60},
+			{action: action{name: "kill"}, target: "worker", Nodes: []string{"v"}, StartedS: 1, SettledS: 4},
 		},
 	}
 	report.judge([]*checker.Record{
-		{ID: "preempted", LostWorker: "w", Interruptions: 1, EndedUs: 3e6},
+		{ID: "beside", Outcome: api.Committed, LostWorker: "v", Attempts: 2, Interruptions: 1, EndedUs: 3e6},
+		{ID: "both", Outcome: api.Committed, LostWorker: "v", Attempts: 3, Interruptions: 1, EndedUs: 3e6},
+		{ID: "preempted", Outcome: api.Committed, LostWorker: "w", Interruptions: 1, EndedUs: 3e6},
 		{ID: "twice", LostWorker: "w", Interruptions: 2, EndedUs: 3e6},
 		{ID: "elsewhere", Interruptions: 1, EndedUs: 3e6},
 		{ID: "killed", LostWorker: "w", Interruptions: 1, SentUs: 49e6, EndedUs: 55e6},
@@ -63,7 +66,7 @@ func TestOnlyAPreemptedWorkerInterruptsRuns(t *testing.T) {
 	for _, violation := range report.Violations {
 		blamed = append(blamed, violation.Run)
 	}
-	if !slices.Equal(blamed, []string{"twice", "elsewhere", "killed"}) {
+	if !slices.Equal(blamed, []string{"beside", "twice", "elsewhere", "killed"}) {
 		t.Errorf("got %+v", report.Violations)
 	}
 }

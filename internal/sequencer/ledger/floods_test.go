@@ -16,11 +16,14 @@ func TestAFloodsLaterHoldersGiveWayAsItsFirstDid(t *testing.T) {
 	c.flow(5, map[string]int{api.DefaultTenant: 50})
 
 	wide := c.startAs("flood", "wide")
-	wide.began(wide.retry("lost", manyFiles("f"), nil))
+	same(t, wide.began(wide.retry("lost", manyFiles("f"), nil)).start.Reserving, true)
 	for i := range 5 {
 		c.start(fmt.Sprint("writer", i)).submit(nil, create(fmt.Sprint("f", i)))
 	}
-	same(t, c.ends["writer4"].GetReceipt().GetOutcome(), api.Committed)
+	for i := range 5 {
+		same(t, c.ends[fmt.Sprint("writer", i)].GetReceipt().GetOutcome(), api.Committed)
+	}
+	wide.check().is(pb.Response_CONFLICT)
 }
 
 func TestAFloodsHolderIsSparedWhileFewCommitsWaitForIt(t *testing.T) {

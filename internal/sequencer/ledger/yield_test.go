@@ -138,6 +138,7 @@ func TestAFloodsHolderNeverHoldsUpATenantWithinItsShare(t *testing.T) {
 	holder.reserve(files("a"), nil).ok()
 	same(t, c.start("quiet").submit(nil, create("a")).commits().ParkedUs, 0)
 	holder.check().is(pb.Response_CONFLICT)
+	c.startAs("other", "modest").holding(files("b"), nil)
 	same(t, holder.began(holder.retry("a", files("a"), nil)).start.Token, true)
 }
 
