@@ -128,3 +128,16 @@ func TestNoRunStartsFromASnapshotOnAnOlderWorker(t *testing.T) {
 		contains(t, c.exits(1, "run", flag, "--from", "snap-1-2", "--", "true").stderr, "older version")
 	}
 }
+
+// An older worker that restarted the run, or applied its changes, would not keep the rest of its family from landing.
+func TestNoSnapshotIsTakenBesideAnOlderWorker(t *testing.T) {
+	c, old := upRelease(t, lastRelease, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "2")
+	old.ok("node", "stop", "worker-2")
+	for _, node := range []string{"store-1", "sequencer-1", "worker-1", "gateway-1"} {
+		old.ok("node", "stop", node)
+		c.ok("node", "start", node)
+	}
+	contains(t, c.sh("branchyard snapshot 2>&1 || true"), "worker-2 has an older version")
+	c.ok("node", "start", "worker-2")
+	contains(t, c.sh("branchyard snapshot"), "snap-")
+}

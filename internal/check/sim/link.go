@@ -43,7 +43,8 @@ func (s *simulation) startLink(machine *world.Machine, role string, report func(
 
 func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 	name := l.machine.Name
-	beat := &pb.Heartbeat{Node: &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation}, ConfigEpoch: l.config.Epoch}
+	node := &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation, KnowsTrust: true}
+	beat := &pb.Heartbeat{Node: node, ConfigEpoch: l.config.Epoch}
 	report(beat)
 	l.registration.Claim(beat)
 	l.sim.auditor.noteBirth(beat.Node.Incarnation)

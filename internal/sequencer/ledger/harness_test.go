@@ -155,7 +155,8 @@ func (c *cluster) beat(beat *pb.Heartbeat) *answer {
 
 func (c *cluster) boot(name, role string, incarnation uint64) *pb.Heartbeat {
 	c.stop(name)
-	beat := &pb.Heartbeat{Node: &pb.Node{Name: name, Role: role, Incarnation: incarnation}, First: true, Replaces: c.follower.nodes[name].GetIncarnation()}
+	node := &pb.Node{Name: name, Role: role, Incarnation: incarnation, KnowsTrust: true}
+	beat := &pb.Heartbeat{Node: node, First: true, Replaces: c.follower.nodes[name].GetIncarnation()}
 	c.beat(beat).ok()
 	beat.First = false
 	c.beats = append(c.beats, beat)

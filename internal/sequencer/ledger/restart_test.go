@@ -222,3 +222,21 @@ func TestALossWithNoticeUsesUpNoRestart(t *testing.T) {
 	}
 	same(t, c.reason("endless"), api.ReasonWorkerLost)
 }
+
+func TestNoOlderWorkerRestartsARunThatTookASnapshot(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		c := newCluster(t, Options{})
+		amend := &pb.Amend{Snapshot: "snap-1-2", SnapshotSerial: 1}
+		c.startRestartable("a", 0).amend(amend).ok()
+		beat := c.boot("w", roleWorker, c.follower.nodes["w"].Incarnation+1)
+		beat.Node.KnowsTrust = upgraded
+		c.beat(beat).ok()
+		_, answer := c.acceptWith("a", restarting)
+		if upgraded {
+			same(t, answer.ok().Start.Snapshot, amend.Snapshot)
+		} else {
+			answer.is(pb.Response_ENDED)
+			same(t, c.reason("a"), api.ReasonWorkerLost)
+		}
+	}
+}
