@@ -85,6 +85,16 @@ Of the difference, 430 were for making sandboxes (309 for their scratch folders 
 Alone, a new sandbox cost 10.5 ms of CPU against 8.2. On cores that are just full, such a cost would become a backlog. That is the likeliest cause, and no trial has removed it to prove so.
 Admission does not seem to hold runs back: in two pairs far past capacity, this version landed 1,245 and 718 runs against 960 and 497.
 
+**Most of the scratch folders' cost came from that machine's disk.** Its ext4 has no journal. There the kernel passes over each recently deleted inode when it picks a new one, and other trials were deleting many.
+In a profile of `BenchmarkNewSandbox`, that search (`recently_deleted`) had nearly nine tenths of the time for new inodes. Three alternating pairs of 300 sandboxes gave this:
+
+| the worker's disk | CPU for a sandbox's two folders, ms |
+| --- | --- |
+| ext4 with no journal, shared | 1.37, 1.29, 0.87 |
+| a new ext4 with a journal, on a loop device | 0.32, 0.27, 0.27 |
+
+Setting `chattr +T` on their parent spreads the folders over the disk. In a loop of 1,000, a folder then cost 233 to 302 µs, against 49 to 352 without. It was not kept, since it makes the good case nearly five times as dear.
+
 ## 10,000 sleeping sandboxes
 
 Ten tenants sent `run --detach -- sleep 900` to six workers on eight crowded cores. It took six because a process could have only 20,000 open files.
