@@ -130,7 +130,7 @@ It also agrees at full size and at pace 1, with agents that refresh. Each row is
 
 - One sandboxed agent ended on SIGTERM. We do not know who sent it. Other trials were starting and stopping processes on that machine, where process ids wrap within minutes.
 - The judge of shares found 3 short windows in the first, and 977 of 35,901 in the second, on clusters that were nearly idle. They are of the kind "3 of 7.6 commits in 10 s".
-  Our guess is that turns which an agent repeats count as demand that was not met. That was not traced.
+  We guessed that turns which an agent repeats count as demand that was not met. [That was wrong](short-shares-on-idle-cores.md#agents-that-refresh).
 
 ## Builders that rerun
 

@@ -43,7 +43,7 @@ The checker found nothing but short shares: 11, 10 and 7. Its judge is not told 
 The audit's `basic` load ran through 60 faults on seed 4171, on four cores of a busy machine. It found nothing but short
 shares: 1,506 of 1,571 windows in one trial, and 1,406 of 1,512 in another. Release 0.3 had 205 of 1,455 under the same judge.
 Shares were short before the first fault too. In those 10 s the shell agents landed 659 runs and the sleepers 264, against
-246 and 330 in 0.3. The likely cause is that sleepers no longer overdraw `--slots`. That was not tested.
+246 and 330 in 0.3. [short-shares-on-idle-cores](short-shares-on-idle-cores.md) traces the causes.
 
 ## What is left
 
