@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
@@ -32,7 +33,9 @@ func (w *worker) shareMemory(ctx context.Context) {
 		return cgroup.Claim{Weight: settings.Tenants[tenant].GetWeight(), HeapBytes: w.branchMemory.For(tenant).Held()}
 	}
 	var failed bool
+	outer := outerLimits{groups: groups, log: w.node.Log}
 	for rest := time.Duration(0); groups.Enabled() && sleep.For(ctx, rest); {
+		outer.follow(ctx)
 		var err error
 		if rest, err = groups.ShareMemory(w.branchMemory.Used(), claim); err != nil && !failed && ctx.Err() == nil {
 			w.node.Log.Warn("cannot share memory among tenants", "error", err)
@@ -43,5 +46,34 @@ func (w *worker) shareMemory(ctx context.Context) {
 			goruntime.TrimHeap(groups.FreeBytes() / 4)
 			w.admission.SetScarce(groups.Scarce())
 		}
+	}
+}
+
+// FitHeap sizes the collector's target for a worker that has some bytes of memory. The rest is its sandboxes'.
+func FitHeap(memory int64) { goruntime.FitMemory(memory / 8 * 5) }
+
+// outerLimits keeps a worker within the limits of its container or unit, which may change.
+type outerLimits struct {
+	groups *cgroup.Tree
+	log    *slog.Logger
+	read   time.Time
+	failed bool
+}
+
+// follow reads the limits at most twice a second.
+func (o *outerLimits) follow(ctx context.Context) {
+	if time.Since(o.read) < time.Second/2 {
+		return
+	}
+	o.read = time.Now()
+	before := o.groups.MemoryBytes()
+	err := o.groups.FollowLimits(o.read)
+	if err != nil && !o.failed && ctx.Err() == nil {
+		o.log.Warn("cannot follow the limits on this worker", "error", err)
+	}
+	o.failed = err != nil
+	if after := o.groups.MemoryBytes(); after != before {
+		o.log.Info("the limit on this worker's memory has changed", "bytes", after)
+		FitHeap(after)
 	}
 }

@@ -143,6 +143,9 @@ func (w *worker) room() disk.Level {
 func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
 	beat.Demands = w.admission.Report()
+	if !w.runner.Groups().Enabled() && !w.node.Settings.NoCgroups {
+		beat.Note = "no cgroups: memory is limited only per process, and CPU is not weighted"
+	}
 	unusable := w.node.DiskError()
 	if w.room() != disk.Fine {
 		beat.DiskLow, beat.Note = true, "its disk is nearly full"

@@ -41,6 +41,9 @@ type Tree struct {
 	memoryBytes  uint64
 	memoryBounds []bound
 	meminfo      string
+	// appliedBytes is the limit on all sandboxes that the kernel has taken, or zero.
+	appliedBytes uint64
+	quota        quotaShares
 	// limited is whether any tenant may have a memory limit. Only ShareMemory uses it.
 	limited   bool
 	freeBytes atomic.Int64
@@ -64,6 +67,8 @@ type Tenant struct {
 	// sandboxes has those that can be evicted, and is guarded by the tree's mutex.
 	sandboxes   map[*Sandbox]struct{}
 	memoryLimit int64
+	// cpuQuota is in microseconds for each period. Zero is none.
+	cpuQuota int64
 }
 
 // Enabled reports whether the tree makes real groups.

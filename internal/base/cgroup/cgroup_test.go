@@ -92,6 +92,7 @@ func TestSandboxesLeaveRoomUnderAnOuterLimit(t *testing.T) {
 		"slice/memory.max": "8000\n", "slice/pids.max": "max\n",
 		"slice/unit/memory.max": "max\n", "slice/unit/pids.max": "400\n",
 		"slice/unit/top/memory.max": "", "slice/unit/top/memory.high": "", "slice/unit/top/pids.max": "",
+		"slice/unit/top/memory.current": "0",
 	})
 	top := root + "/slice/unit/top"
 	tree := &Tree{version: &version2, tops: map[string]string{memory: top, pids: top}}

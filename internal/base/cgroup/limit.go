@@ -6,7 +6,7 @@ import "path/filepath"
 func MemoryLimit() int64 {
 	limit := machineMemory()
 	if version, own, err := locateSelf(); err == nil {
-		_, limit = boundsAbove(filepath.Join(own[memory], leaf), version.memoryLimit, limit)
+		_, limit = version.memoryAbove(filepath.Join(own[memory], leaf))
 	}
 	return int64(limit)
 }

@@ -34,7 +34,7 @@ func machineMemory() uint64 {
 	return machine.Totalram * uint64(machine.Unit)
 }
 
-// MemoryBytes returns the most that the worker and its sandboxes may use together.
+// MemoryBytes returns the most that the worker and its sandboxes may use together. It may not be called beside FollowLimits.
 func (t *Tree) MemoryBytes() int64 {
 	if t.memoryBytes == 0 {
 		return MemoryLimit()
@@ -86,27 +86,30 @@ func (t *Tenant) limitMemory(bytes int64) error {
 	if off := bytes - t.memoryLimit; max(off, -off) <= bytes/128 {
 		return nil
 	}
-	if t.tree.version == &version2 {
-		t.memoryLimit = 0 // until both limits agree
-		if fits, err := t.squeeze(uint64(bytes)); !fits {
-			return err
-		}
-	}
-	err := writeNumber(t.path(memory, t.tree.version.memoryLimit), uint64(bytes))
-	if err == nil {
+	t.memoryLimit = 0 // until the kernel has taken it
+	applied, err := t.tree.version.limitMemory(t.path(memory), uint64(bytes), uint64(bytes))
+	if applied {
 		t.memoryLimit = bytes
-	} else if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EINTR) {
-		return nil // the tenant holds more for now, or a signal came while its caches were being dropped
 	}
 	return err
 }
 
-// squeeze drops a tenant's caches down to a size, stalls it beyond that, and reports whether it fits. Version 1 refuses
-// a limit that does not. Version 2 kills until it does, and as no kill frees a scratch file, that is every process.
-func (t *Tenant) squeeze(bytes uint64) (fits bool, err error) {
-	if err := writeNumber(t.path(memory, memoryStall), bytes); err != nil {
-		return false, err
+// limitMemory drops a group's caches down to a limit, and sets it if the group then fits. Version 1 refuses a limit that
+// does not fit. Version 2 kills until it does, and as no kill frees a scratch file, that is every process. So there the
+// group is first stalled past stallBytes.
+func (v *version) limitMemory(group string, stallBytes, limit uint64) (applied bool, err error) {
+	if v == &version2 {
+		if err := writeNumber(filepath.Join(group, memoryStall), stallBytes); err != nil {
+			return false, err
+		}
+		used, err := readNumber(filepath.Join(group, v.memoryUsed), "")
+		if err != nil || used > limit {
+			return false, err
+		}
 	}
-	used, err := readNumber(t.path(memory, version2.memoryUsed), "")
-	return err == nil && used <= bytes, err
+	err = writeNumber(filepath.Join(group, v.memoryLimit), limit)
+	if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EINTR) {
+		return false, nil // the group holds more for now, or a signal came while its caches were being dropped
+	}
+	return err == nil, err
 }

@@ -71,19 +71,14 @@ func (t *Tree) limitAll() error {
 		return err
 	}
 	_, tasks := boundsAbove(t.tops[pids], pidsLimit, min(ids, threads))
-	t.memoryBounds, t.memoryBytes = boundsAbove(t.tops[memory], t.version.memoryLimit, machineMemory())
 	t.tenantTasks = tasks / 4
+	err := errors.Join(writeNumber(filepath.Join(t.tops[pids], pidsLimit), tasks/2), t.followMemory())
 	// Programs that reach the limit on memory wait for ShareMemory to choose who is killed. Under version 1 that is
 	// oom_kill_disable. Version 2 has no such setting, but stalls the programs of a group that is past memory.high.
-	wait, setting := version1.memoryEvents, uint64(1)
-	if t.version == &version2 {
-		wait, setting = memoryStall, t.sandboxBytes()/32*31
+	if t.version == &version1 {
+		err = errors.Join(err, writeNumber(filepath.Join(t.tops[memory], version1.memoryEvents), 1))
 	}
-	return errors.Join(
-		writeNumber(filepath.Join(t.tops[pids], pidsLimit), tasks/2),
-		writeNumber(filepath.Join(t.tops[memory], t.version.memoryLimit), t.sandboxBytes()),
-		writeNumber(filepath.Join(t.tops[memory], wait), setting),
-	)
+	return err
 }
 
 func locateSelf() (*version, map[string]string, error) {
@@ -145,12 +140,33 @@ func vacate(own string) error {
 		return err
 	}
 	err := write(filepath.Join(own, subtreeControl), "+cpu +memory +pids")
+	// A process that forks while it is being moved can leave a child behind.
+	for tries := 0; errors.Is(err, syscall.EBUSY) && tries < 10 && isContainerRoot(); tries++ {
+		moveAllToLeaf(own)
+		err = write(filepath.Join(own, subtreeControl), "+cpu +memory +pids")
+	}
 	if err != nil {
 		// Other processes share the group. Go back to it; the leaf stays if another worker is in it.
 		err = errors.Join(err, write(filepath.Join(own, version2.join), "0"))
 		_ = os.Remove(filepath.Join(own, leaf))
 	}
 	return err
+}
+
+// isContainerRoot reports whether this process's leaf is right under the root of its cgroup namespace. The other
+// processes there are the container's own, such as a shell or an init, and no manager looks for them in that group.
+func isContainerRoot() bool {
+	membership, _ := os.ReadFile("/proc/self/cgroup") // locateSelf has read it
+	return slices.Contains(strings.Fields(string(membership)), "0::/"+leaf)
+}
+
+// moveAllToLeaf moves a group's processes into its leaf, where the same limits apply to them.
+func moveAllToLeaf(group string) {
+	// Whatever fails here leaves the group busy, which the caller reports.
+	processes, _ := os.ReadFile(filepath.Join(group, version2.join))
+	for process := range strings.FieldsSeq(string(processes)) {
+		_ = write(filepath.Join(group, leaf, version2.join), process)
+	}
 }
 
 // makeTop makes a tree's top group and returns it locked. A top that nobody has locked is a dead worker's.

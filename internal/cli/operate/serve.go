@@ -68,7 +68,7 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			if goruntime.HugePages(); settings.Role == identity.Sequencer {
 				goruntime.CollectLess()
 			} else if settings.Role == identity.Worker {
-				goruntime.FitMemory(cgroup.MemoryLimit() / 8 * 5) // the rest is its sandboxes'
+				worker.FitHeap(cgroup.MemoryLimit())
 			}
 			switch {
 			case settings.Role != identity.Worker:

@@ -1,0 +1,75 @@
+package cgroup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func fileHolds(t *testing.T, path, want string) {
+	t.Helper()
+	if got, _ := os.ReadFile(path); string(got) != want {
+		t.Errorf("%s holds %q, want %q", path, got, want)
+	}
+}
+
+func TestOuterMemoryLimitsAreFollowed(t *testing.T) {
+	unit := t.TempDir()
+	top := filepath.Join(unit, "top")
+	fakeGroups(t, top, map[string]string{"memory.max": "", "memory.high": ""})
+	tree := &Tree{version: &version2, tops: map[string]string{cpu: top, memory: top}}
+	for _, step := range []struct{ max, high, used, wantMax, wantHigh string }{
+		{"8000", "max", "0", "7000", "6758"},
+		{"8000", "4000", "0", "3500", "3379"},
+		// A limit under what is held would have the kernel choose whom to kill.
+		{"2000", "4000", "3000", "3500", "1674"},
+		{"2000", "4000", "1000", "1750", "1674"},
+		{"8000", "max", "1000", "7000", "6758"},
+	} {
+		fakeGroups(t, unit, map[string]string{"memory.max": step.max, "memory.high": step.high, "top/memory.current": step.used})
+		must(t, tree.FollowLimits(time.Time{}))
+		fileHolds(t, top+"/memory.max", step.wantMax)
+		fileHolds(t, top+"/memory.high", step.wantHigh)
+	}
+}
+
+func TestAnOuterQuotaIsSharedByWeight(t *testing.T) {
+	unit := t.TempDir()
+	top := filepath.Join(unit, "top")
+	tree := &Tree{version: &version2, tops: map[string]string{cpu: top, cpuacct: top, memory: top, pids: top}}
+	for name, weight := range map[string]float64{"a": 3, "b": 1} {
+		fakeGroups(t, filepath.Join(top, FolderName(name)), map[string]string{subtreeControl: "", pidsLimit: "", "cpu.weight": ""})
+		must(t, tree.SetWeight(name, weight))
+		_, err := tree.Tenant(name)
+		must(t, err)
+	}
+	var a, b, all int
+	// Each step is a second, and has the milliseconds used in it. An empty quota is one that is not written.
+	for second, step := range []struct {
+		quota        string
+		a, b, worker int
+		wantA, wantB string
+	}{
+		{"50000 50000", 0, 0, 0, "", ""},
+		{"50000 50000", 100, 500, 0, "", ""},
+		{"50000 50000", 200, 800, 0, "225000", "75000"},
+		{"50000 50000", 700, 300, 0, "75000", "25000"},
+		{"50000 50000", 750, 250, 0, "", ""},
+		{"50000 50000", 500, 250, 250, "56250", "18750"},
+		{"50000 50000", 0, 250, 0, "max", "max"},
+		{"50000 50000", 750, 250, 0, "75000", "25000"},
+		{"max 50000", 750, 250, 0, "max", "max"},
+	} {
+		a, b, all = a+step.a, b+step.b, all+step.a+step.b+step.worker
+		usage := func(milliseconds int) string { return fmt.Sprint("usage_usec ", milliseconds*1000) }
+		fakeGroups(t, unit, map[string]string{
+			"cpu.max": step.quota, "top/tenant-a/cpu.max": "", "top/tenant-b/cpu.max": "",
+			"cpu.stat": usage(all), "top/tenant-a/cpu.stat": usage(a), "top/tenant-b/cpu.stat": usage(b),
+		})
+		must(t, tree.shareQuota(time.Unix(int64(second), 0)))
+		fileHolds(t, top+"/tenant-a/cpu.max", step.wantA)
+		fileHolds(t, top+"/tenant-b/cpu.max", step.wantB)
+	}
+}
