@@ -15,7 +15,7 @@ import (
 // Sharing a CPU quota
 //
 // The kernel applies weights only among threads that wait for the same core. Under a quota cores are idle, and the quota
-// goes to whoever has the most threads. So while a quota is nearly used up, each tenant gets a quota of its own, by
+// goes to whoever has the most threads. So while several tenants spend a quota, each gets a quota of its own, by
 // weighted max-min fairness. This needs version 2. See journal/outer-limits.md.
 
 const (
@@ -51,20 +51,24 @@ func quotaAbove(group string) (lowest string, cores float64) {
 	return lowest, cores
 }
 
-// coresPerWeight returns the cap, for each unit of weight, at which the demands fill some cores. It is infinite if all fit.
+// coresPerWeight returns the cap, for each unit of weight, at which the demands fill some cores. A lone demand has none.
+// The largest for its weight counts as unbounded, since its last cap may be all that kept it small.
 func coresPerWeight(demands []demand, cores float64) float64 {
+	if len(demands) < 2 {
+		return math.Inf(1)
+	}
 	slices.SortFunc(demands, func(a, b demand) int { return cmp.Compare(a.cores/a.weight, b.cores/b.weight) })
 	var weights float64
 	for _, d := range demands {
 		weights += d.weight
 	}
-	for _, d := range demands {
+	for _, d := range demands[:len(demands)-1] {
 		if d.cores/d.weight > cores/weights {
-			return cores / weights
+			break
 		}
 		cores, weights = cores-d.cores, weights-d.weight
 	}
-	return math.Inf(1)
+	return cores / weights
 }
 
 // shareQuota sets the tenants' quotas by what they have used since the last call.
