@@ -1,0 +1,43 @@
+# Following a container's limits
+
+## The problem
+
+Trials under systemd and Docker, with cgroup v2, showed four faults.
+
+- A worker read `memory.max` only at its start. After it was lowered, the kernel chose whom to kill.
+- It ignored `memory.high`, past which the kernel stalls the worker too.
+- Under a quota of one core in four, a tenant with one thread that was owed 75% got 26% beside one with eight threads.
+- Beside a shell in a container it could make no groups, and only its log said so.
+
+## Memory
+
+The worker reads both limits twice a second. A lower limit on all sandboxes is set as a tenant's already was: they are stalled first,
+and the hard limit follows once evictions have made them fit. With a run that fills `/dev/shm`, only that run was killed,
+both under `MemoryHigh=700M` and after a change from 2 GiB to 700 MiB.
+
+The collector's target follows the limit. The file cache, the branches' pool and the number of sandboxes do not yet.
+
+## CPU
+
+The kernel applies weights only among threads that wait for one core. So each tenant gets its own `cpu.max`, by weighted max-min fairness
+over what it used in the last half second. What the worker itself spends is taken off first, or the outer quota would still run out.
+
+| design | share of the tenant that is owed 75% |
+| --- | --- |
+| weights alone | 26% |
+| quotas, lifted whenever all demands fit | 48%, and 59% in a run that was traced |
+| quotas, kept while two tenants use CPU (chosen) | 63% |
+| a cpuset in place of the outer quota, for comparison | 74% and 75% |
+
+Each figure is one run, under QEMU on a crowded host, so the difference between the middle rows may be noise.
+The trace is the reason for the choice. It showed no quotas in seven samples of ten: a capped tenant uses little, so its demand seemed to fit.
+The emulated worker spent about 40% of the quota itself. Nothing was measured on real hardware.
+
+Version 1 is left out: it refuses a quota above its parent's, and may count usage in another hierarchy.
+Having the worker make a cpuset was not tried. It cannot express half a core, and workers on one machine would choose the same cores.
+
+## A shell beside the worker
+
+A version 2 group that holds processes cannot give controllers to its children. At the root of a cgroup namespace those processes are
+the container's own, so the worker moves them into its leaf, under the same limits. Elsewhere they may be a login session's, and are left alone.
+A worker that still gets no groups says so in `status`.
