@@ -132,3 +132,19 @@ Writing the log into zeroed space was timed only as a loop of writes and syncs: 
 
 - That wake-ups are most of a worker's cost. With seven tenths of them gone, four fifths of the cost stayed. No other part is over a sixth, so halving it takes fewer steps for a run, and not cheaper ones.
 - That the beat for stores had been tested at the gateway. Its first version never reached the gateway's call, which has a context of its own.
+
+## All of it together
+
+47e63b6 and 0.3 ran alternately, three times each, on 32 cores that did nothing else. Both were built with their profiles. `tidewater` had scale 0.175, six workers and 35 s.
+The host took much CPU away in the first two pairs, and almost none in the third. In the first, 0.3 landed only 255 runs a second with process agents.
+
+| | 0.3 | 47e63b6 |
+| --- | --- | --- |
+| four roles, `process`, ms | 16.1, 8.6, 7.3 | 7.1, 7.9, 6.7 |
+| of that, workers | 9.7, 4.1, 3.4 | 4.2, 4.9, 4.0 |
+| its commit p99, ms | 2,099, 9, 6 | 44, 155, 17 |
+| four roles, `mount`, ms | 14.6, 13.9, 14.5 | 13.9, 12.0, 12.9 |
+| its commit p99, ms | 148, 129, 33 | 110, 19, 19 |
+| `commit-path`, commits a second | 16,499, 23,747, 22,892 | 19,389, 22,308, 23,311 |
+
+So the roles cost about 0.9 of what they did. Sequencers cost less than half, and workers a fifth more.

@@ -78,6 +78,10 @@ func TestOtherReadsKeepUnchangedPathsCached(t *testing.T) {
 	client := follower(c)
 	c.Publish(c.Log.AddFile("kept", []byte("kept")))
 	c.Publish(c.Log.AddFile("changed", []byte("old")))
+	// A store that is behind reports these changes again later, and the cache then rightly drops their paths.
+	for store := range 3 {
+		c.AwaitShards(store, storetest.Shards)
+	}
 	_, err := client.At("tenant", 2).Lookup(c.Context, []string{"kept", "changed", "missing"}, true)
 	ok(t, err)
 	c.Publish(c.Log.AddFile("changed", []byte("new")))
