@@ -12,7 +12,7 @@ by runs >runs.log || exit 2
 queued=$(grep -c queued runs.log)
 unaccepted=0
 for i in $(seq $count); do by receipt "run-$i" >/dev/null 2>&1; [ $? != 1 ] || unaccepted=$((unaccepted + 1)); done
-jobs -p | xargs -r kill 2>/dev/null
+jobs -pr | xargs -r kill 2>/dev/null
 if [ "${CASE:-}" = moved ]; then
 	[ "$unaccepted" = 0 ] || fail "$unaccepted runs are still not accepted after 90 s"
 else

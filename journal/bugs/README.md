@@ -216,6 +216,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`diff` of kept changes ignored read prefixes](kept-diff-ignores-read-prefix.md) | other | fixed |
 | [Three sequencers stall with two up](majority-stalls.md) | other | open |
 | [A `revert` of eb55a06 takes effect twice](old-revert-twice.md) | other | fixed |
+| [Fault scripts signalled processes that were not theirs](fault-scripts-signal-strangers.md) | other | fixed |
 | [`apply` glued appends to a replaced log](apply-merges-replaced-log.md) | rules | fixed |
 | [An edit that another run had also made was lost](shared-edit-lost.md) | rules | fixed |
 | [A typed set was forgotten after a write in the mount](typed-set-forgotten.md) | rules | fixed |
