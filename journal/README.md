@@ -9,6 +9,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [two-hundred-and-fifty-workers](two-hundred-and-fifty-workers.md) | What broke at the full size, and what mended it? |
 | [five-times-the-size](five-times-the-size.md) | What broke on separate machines at one, five and ten times that size? |
 | [a-run-on-separate-machines](a-run-on-separate-machines.md) | What does a run cost there, and what does the loss of a zone? |
+| [forty-thousand-a-second](forty-thousand-a-second.md) | What stands between today and ten times the brief, on 1,000 workers? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |
 | [baseline](baseline.md) | How fast was the first version that was right? |
 | [figures-of-eb55a06](figures-of-eb55a06.md) | What did the first release measure? |
