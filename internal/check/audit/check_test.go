@@ -37,10 +37,16 @@ func committed(version uint64) *api.Receipt {
 	return &api.Receipt{Outcome: api.Committed, Fork: version - 1, Version: version}
 }
 
-// interrupt has a run interrupted during a node's fault of two seconds.
-func (s story) interrupt(times uint32, node string) {
-	s["b"].Receipt.Attempts, s["b"].Receipt.Interruptions = times+1, times
-	s["outage"] = &event{Kind: kindFault, Sent: at(3), Got: at(5), Nodes: []string{node}}
+// interrupt has a run interrupted. A long fault covers its last second and a half.
+func (s story) interrupt(times uint32, fault string, nodes ...string) {
+	s["b"].Sent, s["b"].Receipt.Attempts, s["b"].Receipt.Interruptions = at(2.1), times+1, times
+	s["outage"] = &event{Kind: kindFault, Sent: at(2.5), Got: at(9), Fault: fault, Nodes: nodes}
+}
+
+// restart has a run start again during a fault of its worker, and count some losses.
+func (s story) restart(losses uint32) {
+	s["fault"].Sent = at(3)
+	s["b"].Receipt.Attempts, s["b"].Receipt.LostWorker, s["b"].Receipt.LostWorkers = 2, "worker-1", losses
 }
 
 func soundStory() story {
@@ -202,10 +208,17 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"setting undone":              {"1 setting", func(s story) { s.full(); s["setting"].Values["read"] = "1" }},
 		"open branch restarted":       {"3 restart", func(s story) { s.full(); s["open"].Receipt.LostWorker = "worker-1" }},
 		"unexplained attempt":         {"3 restart", func(s story) { s["b"].Receipt.Attempts = 2 }},
-		"interrupted by a store":      {"", func(s story) { s.interrupt(1, "store-1") }},
-		"interrupted too often":       {"3 restart", func(s story) { s.interrupt(3, "store-1") }},
-		"interrupted by a gateway":    {"3 restart", func(s story) { s.interrupt(1, "gateway-1") }},
-		"restart from a sound worker": {"3 lost run", func(s story) { s["b"].Receipt.LostWorker = "worker-9" }},
+		"interrupted by a lost shard": {"", func(s story) { s.interrupt(1, "kill", "store-1", "store-2", "store-3") }},
+		"interrupted by a partition":  {"", func(s story) { s.interrupt(1, "half-cut", "worker-1") }},
+		"interrupted too often":       {"3 restart", func(s story) { s.interrupt(2, "half-cut", "worker-1") }},
+		"interrupted by two stores":   {"3 restart", func(s story) { s.interrupt(1, "kill", "store-1", "store-2") }},
+		"interrupted by its worker":   {"3 restart", func(s story) { s.interrupt(1, "kill", "worker-1") }},
+		"interrupted by a gateway":    {"3 restart", func(s story) { s.interrupt(1, "loss", "gateway-1") }},
+		"one restart":                 {"", func(s story) { s.restart(1) }},
+		"two restarts":                {"3 restart", func(s story) { s.restart(2) }},
+		"uncounted restart":           {"3 restart", func(s story) { s.restart(0) }},
+		"a lost attempt commits":      {"3 restart", func(s story) { s["fault"].Sent, s["b"].Receipt.LostWorkers = at(3), 1 }},
+		"restart from a sound worker": {"3 lost run", func(s story) { s.restart(1); s["b"].Receipt.LostWorker = "worker-9" }},
 		"at the quota":                {"", func(s story) { s.crowd(cappedRuns) }},
 		"past the quota":              {"6 live runs", func(s story) { s.crowd(cappedRuns + 1) }},
 		"unlisted excuse":             {"2 excuses", func(s story) { s.clauses(); s["skim"].Receipt.Excused = nil }},

@@ -76,13 +76,9 @@ func (c *checker) checkEnding(r *run) {
 	if receipt.Interruptions > 0 {
 		c.checkInterruptions(r)
 	}
+	c.checkRestart(r)
 	if receipt.LostWorker != "" {
 		attempts++
-		c.counts["runs that started again"]++
-		c.checkLoss(r, receipt.LostWorker)
-		if r.job.Label == "open" {
-			c.fail("3 restart", "%s is an open branch, and started again: %v", r.id, receipt)
-		}
 	}
 	if receipt.ConflictAborts > 5 || int(receipt.Attempts) > attempts || receipt.Repairs == 0 && len(r.executions()) > attempts {
 		c.fail("5 five aborts", "%s started %d times: %v", r.id, len(r.executions()), receipt)
@@ -142,32 +138,5 @@ func (c *checker) checkRefusals(r *run) {
 	}
 	if last := r.requests[len(r.requests)-1]; last.Receipt == nil && !last.Refused {
 		c.fail("3 one receipt", "%s: %s (%s) got no receipt: %s", clock(r.sent), r.id, r.job.Label, last.Error)
-	}
-}
-
-// checkLoss looks for a fault that explains why a run lost a worker.
-func (c *checker) checkLoss(r *run, worker string) {
-	if !slices.ContainsFunc(c.byKind[kindFault], func(fault *event) bool {
-		return !fault.Gentle && slices.Contains(fault.Nodes, worker) && fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
-	}) {
-		c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault that excuses it", clock(r.sent), clock(r.answered), r.id, r.job.Label, worker)
-	}
-}
-
-// checkInterruptions looks for faults that may have kept a shard from a run's worker, for a second each time.
-func (c *checker) checkInterruptions(r *run) {
-	c.counts["runs that were interrupted"]++
-	onPath := func(node string) bool {
-		return strings.HasPrefix(node, "store-") || node == r.receipt.Worker || node == r.receipt.LostWorker
-	}
-	allowed := 0
-	for _, fault := range c.byKind[kindFault] {
-		overlaps := fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
-		if overlaps && !fault.Gentle && slices.ContainsFunc(fault.Nodes, onPath) {
-			allowed += int(fault.Got.Sub(fault.Sent) / time.Second)
-		}
-	}
-	if int(r.receipt.Interruptions) > allowed || r.job.Label == "open" || r.job.Label == "hasty" {
-		c.fail("3 restart", "%s (%s) was interrupted, and no fault excuses that: %v", r.id, r.job.Label, r.receipt)
 	}
 }
