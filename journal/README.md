@@ -127,6 +127,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [second-designs-for-cost](second-designs-for-cost.md) | Do a mirror at a gateway, a core for each node, or fewer threads make a run cheaper? |
 | [cost-of-a-run](cost-of-a-run.md) | What does sampling sandboxes cost a worker, and would fewer log entries make a run cheaper? *Its fixed gap is superseded by deferred-calls* |
 | [what-a-sandboxed-run-pays-for](what-a-sandboxed-run-pays-for.md) | Where does a worker's CPU go, and why do fewer wake-ups not halve it? |
+| [fewer-steps-for-a-run](fewer-steps-for-a-run.md) | Which system calls and wake-ups does a run need, and what did removing the rest gain? |
 | [deferred-calls](deferred-calls.md) | How do calls share log entries, with no wait for short runs or on an idle cluster? |
 | [a-thousand-workers](a-thousand-workers.md) | What does not scale to 1,000 workers, and why is three times PostgreSQL still out of reach? |
 | [late-reads](late-reads.md) | When must an attempt ask the leader for a newer snapshot? |

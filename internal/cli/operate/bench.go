@@ -70,8 +70,8 @@ Scenarios, with their default scale and duration:
 	flags.IntVar(&f.scenario.Tenants, "tenants", 0, "commit-path: the number of tenants that share the runs (default 1)")
 	flags.StringVar(&f.writeTrace, "write-trace", "", "save the scenario's trace to this `file`, and run nothing")
 	flags.StringVar(&f.bench.Agents, "agents", "", "process (the default); mount, which uses system calls for files; or inline (commit-path's default), which needs a cluster started with --allow-inline")
-	// A small agent saves about 1 ms of CPU a run. It is off since it must be installed on every worker's machine.
-	// Use it when those machines limit a trial. See journal/what-a-sandboxed-run-pays-for.md.
+	// A small agent saves about 3 ms of CPU a run. It is off since it must be installed on every worker's machine.
+	// Use it when those machines limit a trial. See journal/fewer-steps-for-a-run.md.
 	flags.StringVar(&f.bench.AgentProgram, "agent-program", "",
 		"sandboxes run this `program`, a build of cmd/scripted-agent on the workers' machines")
 	flags.BoolVar(&f.bench.SocketOnly, "socket-only", false, "process agents get no mount, for machines without /dev/fuse")
