@@ -39,14 +39,21 @@ func (c *checker) checkRestart(r *run) {
 
 // checkLoss looks for a fault that explains why a run lost a worker.
 func (c *checker) checkLoss(r *run, worker string) {
-	if !slices.ContainsFunc(c.byKind[kindFault], func(fault *event) bool {
-		return !fault.Gentle && slices.Contains(fault.Nodes, worker) && fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
-	}) {
+	if !c.struck(r, worker) {
 		c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault that excuses it", clock(r.sent), clock(r.answered), r.id, r.job.Label, worker)
 	}
 }
 
+// struck reports whether a worker had a fault in a run's life that may cost it an attempt.
+func (c *checker) struck(r *run, worker string) bool {
+	return slices.ContainsFunc(c.byKind[kindFault], func(fault *event) bool {
+		overlaps := fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
+		return overlaps && !fault.Gentle && slices.Contains(fault.Nodes, worker)
+	})
+}
+
 // checkInterruptions allows one for each whole second of a run's life in which a shard may have been out of its reach.
+// A worker that is cut off may not lose all stores at once, so the run's one restart may be an interruption too.
 func (c *checker) checkInterruptions(r *run) {
 	c.counts["runs that were interrupted"]++
 	var outage time.Duration
@@ -55,7 +62,11 @@ func (c *checker) checkInterruptions(r *run) {
 			outage += slide
 		}
 	}
-	if time.Duration(r.receipt.Interruptions)*time.Second > outage || r.job.Label == "open" || r.job.Label == "hasty" {
+	allowed := uint32(outage / time.Second)
+	if r.receipt.LostWorkers == 0 && c.struck(r, r.receipt.Worker) {
+		allowed++
+	}
+	if r.receipt.Interruptions > allowed || r.job.Label == "open" || r.job.Label == "hasty" {
 		c.fail("3 restart", "%s (%s) was interrupted, and no fault excuses that: %v", r.id, r.job.Label, r.receipt)
 	}
 }
