@@ -3,3 +3,19 @@
 **The first question.** Do the sequencers, stores and gateways carry `tidewater` at scale 10 from 1,000 workers? One machine holds neither that many workers nor that rate,
 and several costs grow with their product: the changes that workers' caches follow, the edits of one hot file, and connections. Inline agents ask the same of those roles
 as sandboxed ones, on a third of the cores. So the first trial uses them.
+
+    branchyard init --allow-inline --no-cgroups --slots 1000 --sequencers … --stores … --gateways … --workers …
+    branchyard bench tidewater --scale 10 --agents inline --duration 150s --drain 60s --seed 8201 --part 1/5 --meet …
+
+Three zones had 3 sequencers of 8 cores, 36 stores of 4, 21 gateways of 3, and 1,008 workers on 84 machines of 4.
+
+## Every worker heard of every change
+
+**At 3cc08e0 the cluster collapsed at once, to about 2,600 commits a second.** We stopped it after 85 s, unchecked. Each store answered 7,000 lookups a second, after 16 s on average,
+and its network carried some 260,000 segments a second.
+
+Workers keep their [caches](a-fast-mount.md) true by lists of changes, which come with the replies to reads. Any read could ask, a millisecond after the last. Requests that overlap
+carry the same cursor, so each reply repeated all that had changed while it waited. A slower store therefore sent more. Even without repeats, 1,000 workers would each have heard of
+some 120,000 changes a second, to save about 80 calls. On one machine, replies came before the next request, and nothing showed.
+
+A cache now has one request out at a time, and a budget: 256 tags for each read that it answered or could have. One that is over its budget does not ask, which costs only lookups.

@@ -18,9 +18,6 @@ import (
 // and each reply lists what has changed since. An item stays open, and its range grows with its shard's cursor, until a
 // reply names it or says that the log has a gap. So nothing is pushed, and a lost or late reply costs only a lookup.
 
-// askInterval is the least time between two requests for changes. Those that overlap bring the same ones.
-const askInterval = time.Millisecond
-
 // validity is the range of versions at which an item is true. The cache's mutex guards it.
 type validity struct {
 	from, through uint64
@@ -45,7 +42,7 @@ type pathCache struct {
 	// arrives after the news of its change is found out by this. It is nil unless the cache follows changes.
 	recent  *[1 << 17]uint64
 	cursors []changeCursor // by shard
-	asked   time.Time
+	budget  changeBudget
 }
 
 func newPathCache(capacity int64) *pathCache {
@@ -74,7 +71,11 @@ func (c *pathCache) find(tag uint32, path string, listing bool) *file {
 
 // answers needs the mutex. An item is current if no change to it was known as lately as a store itself may be behind.
 func (c *pathCache) answers(f *file, version uint64, onlyCurrent bool) bool {
-	if f == nil || c.recent == nil || !c.holds(&f.validity, version) {
+	if f == nil || c.recent == nil {
+		return false
+	}
+	c.budget.earn()
+	if !c.holds(&f.validity, version) {
 		return false
 	}
 	return !onlyCurrent || c.isOpen(&f.validity) && time.Since(c.cursors[f.shard].heard) < storeapi.FeedRest
@@ -176,10 +177,9 @@ func (c *pathCache) changesAfter(shards int) []uint64 {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Sub(c.asked) < askInterval {
+	if !c.budget.ask(now) {
 		return nil
 	}
-	c.asked = now
 	if len(c.cursors) == 0 {
 		c.cursors = make([]changeCursor, shards)
 	}
@@ -198,6 +198,7 @@ func (c *pathCache) apply(changes *pb.PathChanges) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.budget.pay(changes)
 	if len(changes.Through) != len(c.cursors) {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -65,7 +64,7 @@ func TestTheCacheIsTrueWhateverOrderRepliesComeIn(t *testing.T) {
 		case random.IntN(4) == 0:
 			history = append(history, path)
 		case random.IntN(8) >= len(replies):
-			cache.asked = time.Time{}
+			cache.budget = changeBudget{}
 			changes := history.changes(cache.changesAfter(modelShards), random)
 			found := fileOf(&pb.Entry{Kind: pb.Entry_FILE, Version: want, HasContent: true})
 			replies = append(replies, func() { cache.apply(changes) }, func() { cache.keep(path, found, version) })
