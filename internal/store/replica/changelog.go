@@ -51,13 +51,14 @@ func (l *changeLog) extend(from, to uint64, changes []pathChange) {
 
 // after returns the changes after a version, or false if some are not in the log.
 func (l *changeLog) after(version uint64) ([]pathChange, bool) {
-	first, _ := slices.BinarySearchFunc(l.changes, version, func(c pathChange, version uint64) int {
-		if c.version <= version {
-			return -1
-		}
-		return 1
-	})
-	return l.changes[first:], version >= l.since
+	if version < l.since {
+		return nil, false
+	}
+	first := len(l.changes)
+	for first > 0 && l.changes[first-1].version > version {
+		first--
+	}
+	return l.changes[first:], true
 }
 
 // pathChanges returns the changes after a version of each shard, or nil if there is not one for each.
