@@ -21,7 +21,9 @@ func (r Rope) Len() int64 { return r.root.length() }
 // Splice returns the rope with remove bytes at offset replaced by a copy of insert.
 func (r Rope) Splice(offset, remove int64, insert []byte) Rope {
 	r.checkRange(offset, remove)
-	return Rope{splice(r.root, offset, offset+remove, insert)}
+	spliced := Rope{splice(r.root, offset, offset+remove, insert)}
+	spliced.inheritOrder(r, offset, offset+int64(len(insert)))
+	return spliced
 }
 
 // Slice returns length bytes from offset. They may be the rope's own and must not be changed.

@@ -86,6 +86,42 @@ func TestFollowsFindsEveryDisorderAndChecksOnlyWhatChanged(t *testing.T) {
 	}
 }
 
+func TestASpliceKeepsAnOrderOnlyIfItHolds(t *testing.T) {
+	comparisons := 0
+	order := &Order{Precedes: func(line, next []byte) bool {
+		comparisons++
+		return bytes.Compare(line, next) < 0
+	}}
+	random, inherited := rand.New(rand.NewPCG(5, 6)), 0
+	for range 300 {
+		var text []byte
+		width := []int{3, 50, 400, 3000}[random.IntN(4)]
+		for i := range 1 + random.IntN(20) {
+			text = fmt.Appendf(text, "%c%s\n", 'a'+i, bytes.Repeat([]byte("m"), random.IntN(width)))
+		}
+		sorted := New(text)
+		sorted.Follows(order)
+		for range 30 {
+			offset := sorted.LineStart(random.Int64N(sorted.Newlines()+1)) + random.Int64N(5) - 2
+			offset = min(max(offset, 0), sorted.Len())
+			remove := min(random.Int64N(1+random.Int64N(2)*int64(width)), sorted.Len()-offset)
+			insert := []string{"", "\n", "a", "z", "\nk", "k\n"}[random.IntN(6)]
+			spliced := sorted.Splice(offset, remove, []byte(insert))
+			want := order.holds(spliced.Bytes())
+			comparisons = 0
+			if spliced.Follows(order) != want {
+				t.Fatalf("Follows is not %v for %q", want, spliced.Bytes())
+			}
+			if want && spliced.Newlines() > 5 && comparisons <= 2 {
+				inherited++
+			}
+		}
+	}
+	if inherited < 1500 {
+		t.Errorf("only %d sorted ropes were spared a new check", inherited)
+	}
+}
+
 func BenchmarkSplice(b *testing.B) {
 	for _, megabytes := range []int{1, 100} {
 		b.Run(fmt.Sprint(megabytes, "MB"), func(b *testing.B) {
