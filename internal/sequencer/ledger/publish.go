@@ -45,10 +45,16 @@ func (cv *commitValidator) preparesImport(r *run, c *call) bool {
 	if c.commit == nil || len(r.chunks) == 0 {
 		return false
 	}
+	size := importKeys(r.chunks)
+	if size <= cv.options.ImportStep {
+		return false
+	}
+	if !cv.importTurn.isOpenTo(c, size) {
+		cv.decideAgain(c, callWork)
+		return true
+	}
+	cv.importTurn = importTurn{}
 	if r.publication == nil {
-		if importKeys(r.chunks) <= cv.options.ImportStep {
-			return false
-		}
 		r.publication = s.newPublication(r, cv.options.ImportStep)
 	}
 	dirs, _ := r.publication.dirs.advance(r.chunks, dirsPerStep(cv.options.ImportStep)) // the commit meets any error again
@@ -60,15 +66,33 @@ func (cv *commitValidator) preparesImport(r *run, c *call) bool {
 		return false
 	}
 	cv.draft.work = max(cv.draft.work, flushWork) // one step to a batch
+	cv.importTurn = importTurn{c, size}
+	cv.decideAgain(c, uint64(work))
+	return true
+}
+
+// decideAgain puts a call back in its tenant's queue, unless it has been held for long.
+func (cv *commitValidator) decideAgain(c *call, work uint64) {
 	if c.due == 0 {
 		c.due = cv.clock + holdCalls
 	}
 	if cv.clock >= c.due {
 		cv.answer(c, &pb.Response{Status: pb.Response_WAITING})
 	} else {
-		cv.enqueue(Call{c, place{lane: c.request.Tenant, work: uint64(work)}})
+		cv.enqueue(Call{c, place{lane: c.request.Tenant, work: work}})
 	}
-	return true
+}
+
+// An importTurn belongs to the call that is between two steps. Publishing one import makes every other start its
+// steps again, so imports that took steps side by side would cost the square of their number.
+type importTurn struct {
+	holder *call
+	size   int // of its import, in keys
+}
+
+// isOpenTo reports whether a call may take a step. An import does not wait for one of over twice its size.
+func (t importTurn) isOpenTo(c *call, size int) bool {
+	return t.holder == nil || t.holder == c || t.holder.reply == nil || 2*size < t.size
 }
 
 func (s *State) newPublication(r *run, step int) *publication {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -21,10 +22,14 @@ func (c *cluster) stageImport(dir string, chunks uint32) *agent {
 	return a
 }
 
+func (a *agent) sendPublishing(chunks uint32) *answer {
+	submit := &pb.Submit{Commit: &pb.Commit{Fork: a.fork, Chunks: chunks}}
+	return a.enqueue(&pb.Request{Tenant: a.tenant, Attempt: a.attempt, Call: &pb.Request_Submit{Submit: submit}})
+}
+
 // beginPublishing decides one batch, which must not be enough.
 func (a *agent) beginPublishing(chunks uint32) *answer {
-	submit := &pb.Submit{Commit: &pb.Commit{Fork: a.fork, Chunks: chunks}}
-	published := a.enqueue(&pb.Request{Tenant: a.tenant, Attempt: a.attempt, Call: &pb.Request_Submit{Submit: submit}})
+	published := a.sendPublishing(chunks)
 	a.flushOnce()
 	return published.waits()
 }
@@ -89,6 +94,48 @@ func TestOfTwoLargeImportsOfOnePathOnlyOneIsPublished(t *testing.T) {
 	lost := slow.beginPublishing(largeImport + 1)
 	quick.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: 100}}).commits()
 	same(t, lost.is(pb.Response_CONFLICT).Stale[0].Key, keys.File("quick/0-0"))
+}
+
+func TestImportsThatComeTogetherAreEachValidatedOnce(t *testing.T) {
+	const imports, chunks = 8, 12
+	c := newCluster(t, Options{ImportStep: 1000})
+	var importers []*agent
+	for i := range imports {
+		importers = append(importers, c.stageImport(fmt.Sprint("d", i), chunks))
+	}
+	var answers []*answer
+	for _, importer := range importers {
+		answers = append(answers, importer.sendPublishing(chunks))
+	}
+	for c.leader.Pending() {
+		c.flushOnce()
+		if len(c.leader.state.changed.watches) > 1 {
+			t.Fatal("an import took steps that the publishing of another will void")
+		}
+	}
+	for _, published := range answers {
+		published.commits()
+	}
+}
+
+// BenchmarkImportsTogether stages and publishes 40 imports of 20,000 files.
+func BenchmarkImportsTogether(b *testing.B) {
+	const imports, chunks = 40, 200
+	c := newCluster(b, Options{})
+	for round := 0; b.Loop(); round++ {
+		var importers []*agent
+		for i := range imports {
+			importers = append(importers, c.stageImport(fmt.Sprint(round, "-", i), chunks))
+		}
+		for _, importer := range importers {
+			importer.sendPublishing(chunks)
+		}
+		began := time.Now()
+		for c.leader.Pending() {
+			c.flushOnce()
+		}
+		b.ReportMetric(float64(time.Since(began))/imports/chunks/100, "publishing-ns/file")
+	}
 }
 
 func TestALargeImportWaitsForTheHolderOfOneOfItsKeys(t *testing.T) {

@@ -21,6 +21,8 @@ type term struct {
 	draft   draft
 	winners winners
 
+	importTurn importTurn
+
 	scratch []keys.Key
 	lines   prefetch.List
 }
