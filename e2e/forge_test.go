@@ -53,7 +53,12 @@ var forgeCases = map[string]string{
 		fails near try 'sed -i 2s/2/human/ near'; fails locked try 'echo human >> locked'
 		if try 'echo human >> checked'; then exit 1; fi
 		r switch -qC pr main; commit 'echo human >> text'; fails text by import r
-		by import r --merge-lines; is 'agent human' eval 'by cat text | grep "[a-z]"'`,
+		by import r --merge-lines; is 'agent human' eval 'by cat text | grep "[a-z]"'
+		merged() { by export --git r > /dev/null; r log -1 --format=%B branchyard | sed -n 's/^Merged-With: //p'; }
+		is 'version 2 by default' merged
+		land 'sed -i 9s/9/al/ text; git commit -qam Nine --author "Al <al@b>"'
+		commit 'echo again >> text'; by import r --merge-lines; is 'version 5 by Al <al@b>' merged
+		commit 'echo alone > new'; by import r; is '' merged`,
 
 	"a partial clone": `commit 'mkdir far; for i in $(seq 30); do echo $i > far/$i; done'; r config uploadpack.allowFilter true
 		git clone -q --filter=blob:none --sparse "file://$PWD/r" partial

@@ -21,6 +21,9 @@ The run's commit has no version's trailers, so importing it is an ordinary pull 
 The shim's default name was a setting of the throwaway repository, which outranked `git config --global`. It is now a system setting.
 `log` on the socket has five fields for each commit, and released programs count on that, so authors come through a call of their own.
 
+An import that merges lines lands a file that neither side wrote, and its commit named only the pull request. Someone who looked at the tip of the export
+could not tell that an agent's work was in it. The trailer `Merged-With` now says so. `Co-authored-by` would have had git hosts credit the agent's author with the pull request.
+
 **Partial clones.** `cat-file` fetches each missing blob by itself. The import now lists what is missing, and fetches the blobs of the changed paths in one request.
 `git diff --numstat` would fetch them together too, but would also compare them all.
 

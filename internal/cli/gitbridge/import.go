@@ -194,9 +194,13 @@ func (i *importer) checkReadable(path string) error {
 // header has the conflicts of a plan, or else the context keys that land with its files.
 func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	dir := i.options.Prefix
+	mergedWith, err := i.mergedWithTrailers(p)
+	if err != nil {
+		return nil, err
+	}
 	header := &api.ImportHeader{
 		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,
-		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + access.GitTrailer + i.revision,
+		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + mergedWith + access.GitTrailer + i.revision,
 	}
 	for _, path := range p.conflicts {
 		header.Conflicts = append(header.Conflicts, api.QuotePath(within(dir, path)))

@@ -168,6 +168,8 @@ type plan struct {
 	unchanged     uint64
 	// read has the manifests and lockfiles on which the outcome rests.
 	read []string
+	// mergedWith has the version of each file whose content both sides changed.
+	mergedWith []uint64
 }
 
 func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) {
@@ -188,6 +190,9 @@ func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) 
 			p.conflicts = append(p.conflicts, path)
 		case merged != ours:
 			p.before[path], p.after[path] = ours, merged
+			if merged.id != ours.id && merged.id != theirs[path].id {
+				p.mergedWith = append(p.mergedWith, i.files[path].Version)
+			}
 		default:
 			if p.unchanged++; ours == (entry{}) && base[path].isBlob() {
 				goneFromBoth = append(goneFromBoth, path)
