@@ -57,6 +57,11 @@ That one then committed old work, with no marker, and a snapshot landed twice. E
 
 Other runs are left to finish on a stopping worker, since their processes are their work. If it dies first, that uses up no restart.
 
+## Time limits
+
+At first only `branch extend` gave a branch more time. A caller that did not know of it still lost a branch in the middle of its commands, so each command now starts the limit again.
+Telling the leader at each command would add a log entry to every `exec`. The leader only backs the worker up, minutes later, so it is told when the old limit passes.
+
 ## Figures
 
 A local cluster on four cores of a machine with a load average near 90. The small branch had written ten files of 4 kB. Medians, with the worst in brackets, in ms:

@@ -40,8 +40,7 @@ func (r *Run) amend(ctx context.Context, amend *pb.Amend) error {
 
 // Extend adds to the time limit of this attempt and any later one, and returns the new limit. Calls must not overlap.
 func (r *Run) Extend(ctx context.Context, more time.Duration) (time.Duration, error) {
-	allowed := time.Duration(r.currentTenant().GetMaxTimeoutMs()) * time.Millisecond
-	limit, longest := r.timeLimit()+more, min(cmp.Or(allowed, limits.MaxTimeout), limits.MaxTimeout)
+	limit, longest := r.timeLimit()+more, r.longestTimeLimit()
 	if limit > longest {
 		return 0, fmt.Errorf("its time limit is %v, and %v more would pass the %v that the tenant %q may ask for",
 			r.timeLimit(), more, longest, r.spec.Tenant)
@@ -146,6 +145,7 @@ func (s *session) arrive(saved *pb.SavedRun) error {
 	s.tally.waited.Add(move.WaitedNs)
 	s.tally.cpu.Add(move.CpuNs)
 	s.watch.add(time.Duration(move.ElapsedNs))
+	s.watch.renewLimit()
 	s.willRepair.Store(saved.WillRepair)
 	s.Output.load(move)
 	s.notice("%s", move.Notice)

@@ -44,6 +44,7 @@ type watch struct {
 	looking bool
 	ended   bool
 	stop    func() bool
+	renewal renewal
 
 	protected   uint32 // the last attempt that asked to hold its reads
 	polled      time.Time
@@ -63,7 +64,7 @@ func (w *watch) start(s *session) {
 func (w *watch) arm() {
 	host, used := w.session.host, w.elapsedLocked()
 	interval := onBeat(host.Name, host.Clock.Now(), min(max(used/2, 2*watchBeat), longestLook))
-	w.stop = host.Clock.AfterFunc(min(interval, max(min(w.session.timeLimit(), w.protectAt())-used, shortestLook)), w.tick)
+	w.stop = host.Clock.AfterFunc(min(interval, max(min(w.deadline(), w.protectAt())-used, shortestLook)), w.tick)
 }
 
 // protectAt returns the age at which the attempt is to hold what it has read.
@@ -148,14 +149,14 @@ func (w *watch) resume() {
 func (w *watch) paused() watch {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return watch{used: w.elapsedLocked(), pauses: 1}
+	return watch{used: w.elapsedLocked(), pauses: 1, renewal: w.renewal}
 }
 
 // restart starts the next attempt's clock.
 func (w *watch) restart() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.used, w.since = 0, w.session.host.Clock.Now()
+	w.used, w.since, w.renewal.at = 0, w.session.host.Clock.Now(), 0
 }
 
 func (w *watch) elapsedLocked() time.Duration {
@@ -169,7 +170,10 @@ func (w *watch) tick() {
 	s := w.session
 	w.mu.Lock()
 	running := !w.ended && w.pauses == 0
-	expired := running && w.elapsedLocked() >= s.timeLimit()
+	expired := running && w.elapsedLocked() >= w.deadline()
+	if running && !expired {
+		w.logRenewal()
+	}
 	look := running && !expired && !w.looking
 	w.looking = w.looking || look
 	now := s.host.Clock.Now()

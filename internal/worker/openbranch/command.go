@@ -102,6 +102,7 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	p := &process{pipes: pipes}
 	c.process, b.commands[request.Call], b.worked, b.unrepaired = p, c, true, false
 	c.moved, b.moveNotice = b.moveNotice, ""
+	l.open.Renew()
 	l.piped++
 	l.working.Go(func() {
 		defer b.update(func() { l.piped-- })
