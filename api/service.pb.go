@@ -5285,7 +5285,7 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1cbranchyard/v1/campaign.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
+	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1abranchyard/v1/backup.proto\x1a\x1cbranchyard/v1/campaign.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
 	"\x05Empty\"p\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -5696,7 +5696,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xa6\x1b\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xd1\x1d\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5752,7 +5752,11 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\fGetImagePart\x12\x18.branchyard.v1.ImagePart\x1a\x18.branchyard.v1.ImagePart\x12@\n" +
 	"\bAddImage\x12\x1e.branchyard.v1.AddImageRequest\x1a\x14.branchyard.v1.Image\x12@\n" +
 	"\vRemoveImage\x12\x1b.branchyard.v1.ImageRequest\x1a\x14.branchyard.v1.Empty\x12F\n" +
-	"\x10GetImageManifest\x12\x14.branchyard.v1.Image\x1a\x1c.branchyard.v1.ImageManifest\x12;\n" +
+	"\x10GetImageManifest\x12\x14.branchyard.v1.Image\x1a\x1c.branchyard.v1.ImageManifest\x12G\n" +
+	"\vBackUpQueue\x12\x1c.branchyard.v1.BackupRequest\x1a\x18.branchyard.v1.QueuePart0\x01\x12H\n" +
+	"\fRestoreQueue\x12\".branchyard.v1.RestoreQueueRequest\x1a\x14.branchyard.v1.Empty\x12N\n" +
+	"\x0fBackUpSnapshots\x12\x1c.branchyard.v1.BackupRequest\x1a\x1b.branchyard.v1.SnapshotPart0\x01\x12F\n" +
+	"\x0fRestoreSnapshot\x12\x1b.branchyard.v1.SnapshotPart\x1a\x14.branchyard.v1.Empty(\x01\x12;\n" +
 	"\x06Verify\x12\x14.branchyard.v1.Empty\x1a\x1b.branchyard.v1.VerifyReportB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
@@ -5860,11 +5864,15 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*JoinRequest)(nil),            // 87: branchyard.v1.JoinRequest
 	(*ImagePart)(nil),              // 88: branchyard.v1.ImagePart
 	(*Image)(nil),                  // 89: branchyard.v1.Image
-	(*StartCampaignResult)(nil),    // 90: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 91: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 92: branchyard.v1.CampaignList
-	(*ImageList)(nil),              // 93: branchyard.v1.ImageList
-	(*JoinResult)(nil),             // 94: branchyard.v1.JoinResult
+	(*BackupRequest)(nil),          // 90: branchyard.v1.BackupRequest
+	(*RestoreQueueRequest)(nil),    // 91: branchyard.v1.RestoreQueueRequest
+	(*SnapshotPart)(nil),           // 92: branchyard.v1.SnapshotPart
+	(*StartCampaignResult)(nil),    // 93: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 94: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 95: branchyard.v1.CampaignList
+	(*ImageList)(nil),              // 96: branchyard.v1.ImageList
+	(*JoinResult)(nil),             // 97: branchyard.v1.JoinResult
+	(*QueuePart)(nil),              // 98: branchyard.v1.QueuePart
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
 	76,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
@@ -5973,61 +5981,69 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	59,  // 103: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
 	60,  // 104: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
 	89,  // 105: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
-	1,   // 106: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,   // 107: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,   // 108: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,   // 109: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,   // 110: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11,  // 111: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13,  // 112: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,   // 113: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11,  // 114: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	26,  // 115: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,   // 116: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	90,  // 117: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	91,  // 118: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	92,  // 119: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	91,  // 120: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21,  // 121: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21,  // 122: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21,  // 123: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21,  // 124: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	21,  // 125: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
-	27,  // 126: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	30,  // 127: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	31,  // 128: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	33,  // 129: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	38,  // 130: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	42,  // 131: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	42,  // 132: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	45,  // 133: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	47,  // 134: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	50,  // 135: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	51,  // 136: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	52,  // 137: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	53,  // 138: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	54,  // 139: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	55,  // 140: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	56,  // 141: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	58,  // 142: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	93,  // 143: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
-	66,  // 144: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	71,  // 145: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	77,  // 146: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	80,  // 147: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	63,  // 148: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,   // 149: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,   // 150: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,   // 151: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	94,  // 152: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	1,   // 153: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
-	88,  // 154: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
-	89,  // 155: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
-	1,   // 156: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
-	81,  // 157: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
-	74,  // 158: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	107, // [107:159] is the sub-list for method output_type
-	55,  // [55:107] is the sub-list for method input_type
+	90,  // 106: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
+	91,  // 107: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
+	90,  // 108: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
+	92,  // 109: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
+	1,   // 110: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,   // 111: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,   // 112: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,   // 113: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,   // 114: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11,  // 115: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13,  // 116: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,   // 117: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11,  // 118: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	26,  // 119: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,   // 120: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	93,  // 121: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	94,  // 122: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	95,  // 123: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	94,  // 124: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21,  // 125: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21,  // 126: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21,  // 127: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21,  // 128: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21,  // 129: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	27,  // 130: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	30,  // 131: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	31,  // 132: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	33,  // 133: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	38,  // 134: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	42,  // 135: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	42,  // 136: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	45,  // 137: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	47,  // 138: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	50,  // 139: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	51,  // 140: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	52,  // 141: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	53,  // 142: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	54,  // 143: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	55,  // 144: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	56,  // 145: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	58,  // 146: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	96,  // 147: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
+	66,  // 148: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	71,  // 149: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	77,  // 150: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	80,  // 151: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	63,  // 152: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,   // 153: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,   // 154: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,   // 155: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	97,  // 156: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	1,   // 157: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
+	88,  // 158: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
+	89,  // 159: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
+	1,   // 160: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
+	81,  // 161: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
+	98,  // 162: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
+	1,   // 163: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
+	92,  // 164: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
+	1,   // 165: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
+	74,  // 166: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	111, // [111:167] is the sub-list for method output_type
+	55,  // [55:111] is the sub-list for method input_type
 	55,  // [55:55] is the sub-list for extension type_name
 	55,  // [55:55] is the sub-list for extension extendee
 	0,   // [0:55] is the sub-list for field type_name
@@ -6038,6 +6054,7 @@ func file_branchyard_v1_service_proto_init() {
 	if File_branchyard_v1_service_proto != nil {
 		return
 	}
+	file_branchyard_v1_backup_proto_init()
 	file_branchyard_v1_campaign_proto_init()
 	file_branchyard_v1_image_proto_init()
 	file_branchyard_v1_run_proto_init()

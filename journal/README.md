@@ -40,6 +40,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [pushing-conflicts](pushing-conflicts.md) | How does an attempt learn that it is doomed, without polling the leader? |
 | [what-outlives-its-time](what-outlives-its-time.md) | What keeps an old proof, copy, call or voter from counting? |
 | [leaving-a-gateway](leaving-a-gateway.md) | How soon can a client leave a gateway that is paused or cut off? |
+| [backing-up-work](backing-up-work.md) | How do queued runs and snapshots reach a cluster that has no history? |
 | [a-durable-queue](a-durable-queue.md) | Where do a million runs wait, and who starts them? |
 | [upgrade-order](upgrade-order.md) | In which order can the roles be upgraded while commits flow? |
 | [joining-and-rotating](joining-and-rotating.md) | Who signs the certificate of a worker that joins with a token, and how are credentials revoked? |

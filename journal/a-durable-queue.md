@@ -80,7 +80,6 @@ The first chaos trial reported that nothing committed behind a delayed leader. I
 
 ## Left undone
 
-- A backup does not hold the queue. It would need the exact set of runs that had ended at its version, since it has no receipts.
 - The scheduling core is tested from seeds, but the whole-cluster simulation does not run the scheduler, which has goroutines.
 - Batches of an addition that failed halfway stay until that campaign is added to or removed.
 - Parsing is on one thread.

@@ -24,7 +24,7 @@ A snapshot is the kept changes of a hidden run that ends at once. Replication, s
 A record of its own would save a call to the leader, but a voter of release 0.3 stops at a kind that it does not know. For the same reason an amended
 acceptance travels in an empty `Held`.
 
-Backups leave snapshots out. Their reads name versions, and a restored cluster has none of that history.
+[Backups](backing-up-work.md) came later.
 
 ## Validating reads that the leader has forgotten
 

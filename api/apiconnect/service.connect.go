@@ -143,6 +143,16 @@ const (
 	// BranchyardGetImageManifestProcedure is the fully-qualified name of the Branchyard's
 	// GetImageManifest RPC.
 	BranchyardGetImageManifestProcedure = "/branchyard.v1.Branchyard/GetImageManifest"
+	// BranchyardBackUpQueueProcedure is the fully-qualified name of the Branchyard's BackUpQueue RPC.
+	BranchyardBackUpQueueProcedure = "/branchyard.v1.Branchyard/BackUpQueue"
+	// BranchyardRestoreQueueProcedure is the fully-qualified name of the Branchyard's RestoreQueue RPC.
+	BranchyardRestoreQueueProcedure = "/branchyard.v1.Branchyard/RestoreQueue"
+	// BranchyardBackUpSnapshotsProcedure is the fully-qualified name of the Branchyard's
+	// BackUpSnapshots RPC.
+	BranchyardBackUpSnapshotsProcedure = "/branchyard.v1.Branchyard/BackUpSnapshots"
+	// BranchyardRestoreSnapshotProcedure is the fully-qualified name of the Branchyard's
+	// RestoreSnapshot RPC.
+	BranchyardRestoreSnapshotProcedure = "/branchyard.v1.Branchyard/RestoreSnapshot"
 	// BranchyardVerifyProcedure is the fully-qualified name of the Branchyard's Verify RPC.
 	BranchyardVerifyProcedure = "/branchyard.v1.Branchyard/Verify"
 )
@@ -217,6 +227,11 @@ type BranchyardClient interface {
 	RemoveImage(context.Context, *api.ImageRequest) (*api.Empty, error)
 	// GetImageManifest goes by the digest alone.
 	GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error)
+	BackUpQueue(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.QueuePart], error)
+	RestoreQueue(context.Context, *api.RestoreQueueRequest) (*api.Empty, error)
+	// BackUpSnapshots sends each snapshot's parts in turn. Only the last part has fields other than the data.
+	BackUpSnapshots(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.SnapshotPart], error)
+	RestoreSnapshot(context.Context) (*connect.ClientStreamForClientSimple[api.SnapshotPart, api.Empty], error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
@@ -537,6 +552,30 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("GetImageManifest")),
 			connect.WithClientOptions(opts...),
 		),
+		backUpQueue: connect.NewClient[api.BackupRequest, api.QueuePart](
+			httpClient,
+			baseURL+BranchyardBackUpQueueProcedure,
+			connect.WithSchema(branchyardMethods.ByName("BackUpQueue")),
+			connect.WithClientOptions(opts...),
+		),
+		restoreQueue: connect.NewClient[api.RestoreQueueRequest, api.Empty](
+			httpClient,
+			baseURL+BranchyardRestoreQueueProcedure,
+			connect.WithSchema(branchyardMethods.ByName("RestoreQueue")),
+			connect.WithClientOptions(opts...),
+		),
+		backUpSnapshots: connect.NewClient[api.BackupRequest, api.SnapshotPart](
+			httpClient,
+			baseURL+BranchyardBackUpSnapshotsProcedure,
+			connect.WithSchema(branchyardMethods.ByName("BackUpSnapshots")),
+			connect.WithClientOptions(opts...),
+		),
+		restoreSnapshot: connect.NewClient[api.SnapshotPart, api.Empty](
+			httpClient,
+			baseURL+BranchyardRestoreSnapshotProcedure,
+			connect.WithSchema(branchyardMethods.ByName("RestoreSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		verify: connect.NewClient[api.Empty, api.VerifyReport](
 			httpClient,
 			baseURL+BranchyardVerifyProcedure,
@@ -599,6 +638,10 @@ type branchyardClient struct {
 	addImage         *connect.Client[api.AddImageRequest, api.Image]
 	removeImage      *connect.Client[api.ImageRequest, api.Empty]
 	getImageManifest *connect.Client[api.Image, api.ImageManifest]
+	backUpQueue      *connect.Client[api.BackupRequest, api.QueuePart]
+	restoreQueue     *connect.Client[api.RestoreQueueRequest, api.Empty]
+	backUpSnapshots  *connect.Client[api.BackupRequest, api.SnapshotPart]
+	restoreSnapshot  *connect.Client[api.SnapshotPart, api.Empty]
 	verify           *connect.Client[api.Empty, api.VerifyReport]
 }
 
@@ -1029,6 +1072,30 @@ func (c *branchyardClient) GetImageManifest(ctx context.Context, req *api.Image)
 	return nil, err
 }
 
+// BackUpQueue calls branchyard.v1.Branchyard.BackUpQueue.
+func (c *branchyardClient) BackUpQueue(ctx context.Context, req *api.BackupRequest) (*connect.ServerStreamForClient[api.QueuePart], error) {
+	return c.backUpQueue.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// RestoreQueue calls branchyard.v1.Branchyard.RestoreQueue.
+func (c *branchyardClient) RestoreQueue(ctx context.Context, req *api.RestoreQueueRequest) (*api.Empty, error) {
+	response, err := c.restoreQueue.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BackUpSnapshots calls branchyard.v1.Branchyard.BackUpSnapshots.
+func (c *branchyardClient) BackUpSnapshots(ctx context.Context, req *api.BackupRequest) (*connect.ServerStreamForClient[api.SnapshotPart], error) {
+	return c.backUpSnapshots.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// RestoreSnapshot calls branchyard.v1.Branchyard.RestoreSnapshot.
+func (c *branchyardClient) RestoreSnapshot(ctx context.Context) (*connect.ClientStreamForClientSimple[api.SnapshotPart, api.Empty], error) {
+	return c.restoreSnapshot.CallClientStreamSimple(ctx)
+}
+
 // Verify calls branchyard.v1.Branchyard.Verify.
 func (c *branchyardClient) Verify(ctx context.Context, req *api.Empty) (*api.VerifyReport, error) {
 	response, err := c.verify.CallUnary(ctx, connect.NewRequest(req))
@@ -1108,6 +1175,11 @@ type BranchyardHandler interface {
 	RemoveImage(context.Context, *api.ImageRequest) (*api.Empty, error)
 	// GetImageManifest goes by the digest alone.
 	GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error)
+	BackUpQueue(context.Context, *api.BackupRequest, *connect.ServerStream[api.QueuePart]) error
+	RestoreQueue(context.Context, *api.RestoreQueueRequest) (*api.Empty, error)
+	// BackUpSnapshots sends each snapshot's parts in turn. Only the last part has fields other than the data.
+	BackUpSnapshots(context.Context, *api.BackupRequest, *connect.ServerStream[api.SnapshotPart]) error
+	RestoreSnapshot(context.Context, *connect.ClientStream[api.SnapshotPart]) (*api.Empty, error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
@@ -1424,6 +1496,30 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("GetImageManifest")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardBackUpQueueHandler := connect.NewServerStreamHandlerSimple(
+		BranchyardBackUpQueueProcedure,
+		svc.BackUpQueue,
+		connect.WithSchema(branchyardMethods.ByName("BackUpQueue")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardRestoreQueueHandler := connect.NewUnaryHandlerSimple(
+		BranchyardRestoreQueueProcedure,
+		svc.RestoreQueue,
+		connect.WithSchema(branchyardMethods.ByName("RestoreQueue")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardBackUpSnapshotsHandler := connect.NewServerStreamHandlerSimple(
+		BranchyardBackUpSnapshotsProcedure,
+		svc.BackUpSnapshots,
+		connect.WithSchema(branchyardMethods.ByName("BackUpSnapshots")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardRestoreSnapshotHandler := connect.NewClientStreamHandlerSimple(
+		BranchyardRestoreSnapshotProcedure,
+		svc.RestoreSnapshot,
+		connect.WithSchema(branchyardMethods.ByName("RestoreSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardVerifyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardVerifyProcedure,
 		svc.Verify,
@@ -1534,6 +1630,14 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardRemoveImageHandler.ServeHTTP(w, r)
 		case BranchyardGetImageManifestProcedure:
 			branchyardGetImageManifestHandler.ServeHTTP(w, r)
+		case BranchyardBackUpQueueProcedure:
+			branchyardBackUpQueueHandler.ServeHTTP(w, r)
+		case BranchyardRestoreQueueProcedure:
+			branchyardRestoreQueueHandler.ServeHTTP(w, r)
+		case BranchyardBackUpSnapshotsProcedure:
+			branchyardBackUpSnapshotsHandler.ServeHTTP(w, r)
+		case BranchyardRestoreSnapshotProcedure:
+			branchyardRestoreSnapshotHandler.ServeHTTP(w, r)
 		case BranchyardVerifyProcedure:
 			branchyardVerifyHandler.ServeHTTP(w, r)
 		default:
@@ -1747,6 +1851,22 @@ func (UnimplementedBranchyardHandler) RemoveImage(context.Context, *api.ImageReq
 
 func (UnimplementedBranchyardHandler) GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetImageManifest is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) BackUpQueue(context.Context, *api.BackupRequest, *connect.ServerStream[api.QueuePart]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.BackUpQueue is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) RestoreQueue(context.Context, *api.RestoreQueueRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.RestoreQueue is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) BackUpSnapshots(context.Context, *api.BackupRequest, *connect.ServerStream[api.SnapshotPart]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.BackUpSnapshots is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) RestoreSnapshot(context.Context, *connect.ClientStream[api.SnapshotPart]) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.RestoreSnapshot is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) Verify(context.Context, *api.Empty) (*api.VerifyReport, error) {

@@ -49,6 +49,7 @@ type gateway struct {
 	pins    pins
 	queue   *queue.Service
 
+	snapshots  SnapshotConverter
 	lifetime   context.Context
 	standingBy sync.Map // of standByKey to *keptRequest
 	reserved   reservedImports
@@ -56,10 +57,11 @@ type gateway struct {
 }
 
 // Serve runs a gateway until stop ends. It then begins no run of its own, and returns once those under way have ended.
-func Serve(stop context.Context, n *node.Node) error {
+func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	g := &gateway{lifetime: ctx, node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics), pins: pins{held: map[uint64]*pin{}}}
+	g.snapshots = snapshots
 	g.Finder = dispatch.Finder{Cluster: ports{g}}
 	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) {
 		beat.Ready, beat.PinnedVersion = g.ready.Load(), g.pins.oldest()

@@ -152,6 +152,15 @@ func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64
 	})
 }
 
+// bookkeepingRun returns the run that acceptForQueue has had accepted.
+func (g *gateway) bookkeepingRun(lease context.Context, tenant string, call *pb.Accept, verdict *pb.Response) *ownRun {
+	start := verdict.Start
+	attempt := &pb.Attempt{Run: call.Run, Serial: start.Serial, Number: start.Attempt, Incarnation: call.Incarnation}
+	run := &ownRun{gateway: g, tenant: tenant, attempt: attempt, lease: lease}
+	run.fork, run.configEpoch = verdict.Head, verdict.ConfigEpoch
+	return run
+}
+
 // keepBooks makes a commit of the cluster's own, under a new id. It saves what the subject names.
 func (g *gateway) keepBooks(tenant, subject string, call *pb.Accept, prepare func(*ownRun) (*pb.Submit, error)) error {
 	if !g.ownRuns.TryRLock() {
@@ -167,14 +176,7 @@ func (g *gateway) keepBooks(tenant, subject string, call *pb.Accept, prepare fun
 	} else if verdict.Status != pb.Response_OK {
 		return unavailable("the leader answered %v", verdict.Status)
 	}
-	attempt := &pb.Attempt{
-		Run:         call.Run,
-		Serial:      verdict.Start.Serial,
-		Number:      verdict.Start.Attempt,
-		Incarnation: call.Incarnation,
-	}
-	run := &ownRun{gateway: g, tenant: tenant, attempt: attempt, lease: lease}
-	run.fork, run.configEpoch = verdict.Head, verdict.ConfigEpoch
+	run := g.bookkeepingRun(lease, tenant, call, verdict)
 	submit, err := prepare(run)
 	if err == nil {
 		submit.Commit.Fork = verdict.Head
@@ -206,7 +208,7 @@ func (p queuePorts) Find(ctx context.Context, tenant string, ids []string) ([]qu
 			if end == nil && err == nil {
 				end, _, owner, err = p.g.AnyRun(ctx, tenant, id)
 			}
-			found[i] = queue.Found{ID: id, Owner: owner, Receipt: end.GetReceipt()}
+			found[i] = queue.Found{ID: id, Owner: owner, Receipt: end.GetReceipt(), Head: end.GetHead()}
 			return err
 		})
 	}

@@ -25,6 +25,7 @@ func (s *server) handle() {
 	serve(s, storeapi.Versions, (*replica.Replica).Versions)
 	serve(s, storeapi.Edits, (*replica.Replica).Edits)
 	serve(s, storeapi.Messages, (*replica.Replica).Messages)
+	serve(s, storeapi.Kept, (*replica.Replica).Kept)
 	serve(s, storeapi.Ended, (*replica.Replica).Ended)
 	serve(s, storeapi.History, (*replica.Replica).History)
 	serve(s, storeapi.Chunk, (*replica.Replica).Chunk)

@@ -3,6 +3,7 @@
 // A backup is a tar archive compressed with zstd, whose checksum covers all of it. Its first entry is
 // branchyard.json: the format, the version, the tenants and the policy. Then come files/PATH, and one
 // entry for each context value, counter and message, with its key in the extended header BRANCHYARD.key.
+// The queue's values and runs' snapshots follow in the same way.
 // Images are described in the first entry, and their parts come last.
 package backup
 
@@ -45,6 +46,10 @@ type manifest struct {
 	Cluster string                 `json:"cluster,omitempty"`
 	Origins []Origin               `json:"origins,omitempty"`
 	Images  []*api.AddImageRequest `json:"images,omitempty"`
+	// HadSecrets names the tenants that had any.
+	HadSecrets []string `json:"had_secrets,omitempty"`
+
+	policy *api.Policy
 }
 
 // Summary says what a backup holds.
@@ -54,6 +59,12 @@ type Summary struct {
 	Files   int    `json:"files"`
 	// Values counts context keys, counters and messages.
 	Values int `json:"values"`
+	// Snapshots counts those of runs.
+	Snapshots int `json:"snapshots"`
+	// Queues names the tenants whose queues were not empty.
+	Queues []string `json:"queues,omitempty"`
+	// Notes are for the operator.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // GitNotes returns the context entries under access.GitRestored for a backup of a version.
@@ -85,6 +96,9 @@ func Write(
 		return Summary{}, err
 	}
 	if err := w.putValues(ctx, cluster, notes); err != nil {
+		return Summary{}, err
+	}
+	if err := w.putWork(ctx, cluster, described.policy); err != nil {
 		return Summary{}, err
 	}
 	if err := w.putImages(ctx, cluster, described.Images); err != nil {
@@ -123,10 +137,14 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 		}
 		if policy.Version <= head {
 			tenants, err := cluster.Tenants(ctx)
+			var hadSecrets []string
 			for _, tenant := range tenants {
+				if len(tenant.Secrets) > 0 {
+					hadSecrets = append(hadSecrets, tenant.Name)
+				}
 				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
-			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images}, err
+			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, policy}, err
 		}
 	}
 }

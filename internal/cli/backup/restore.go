@@ -34,6 +34,7 @@ type Backup struct {
 	Summary
 	path     string
 	manifest manifest
+	hasQueue bool
 	// submodules are the context keys that belong to the tree, and so are restored with the files, as far as they fit.
 	submodules []*api.ContextEntry
 }
@@ -49,6 +50,11 @@ func Open(path string) (*Backup, error) {
 			return io.EOF
 		case strings.HasPrefix(header.Name, filePrefix):
 			b.Files++
+		case header.Name == queueName:
+			b.hasQueue = true
+			b.noteQueueKey(header.PAXRecords[keyRecord])
+		case header.Name == snapshotName:
+			b.Snapshots++
 		case header.Name != imagePartName:
 			b.Values++
 		}
@@ -137,13 +143,22 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 			return err
 		}
 	}
+	if err := b.restoreSnapshots(ctx, cluster); err != nil {
+		return err
+	}
 	var failures []error
 	for _, tenant := range b.manifest.Tenants {
+		b.pauseUntilSecrets(tenant)
 		if _, err := cluster.SetTenant(ctx, tenant); err != nil {
 			failures = append(failures, fmt.Errorf("the data is restored, but give tenant %s its settings again: %w", tenant.Name, err))
+			// Its queued runs must not start without its checks and prefixes.
+			waiting := &api.Tenant{Name: tenant.Name, Weight: tenant.Weight, Paused: slices.Contains(b.Queues, tenant.Name)}
+			if _, err := cluster.SetTenant(ctx, waiting); err != nil {
+				return err
+			}
 		}
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, b.restoreQueue(ctx, cluster))...)
 }
 
 func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error {
@@ -192,7 +207,7 @@ func (b *Backup) restoreValues(ctx context.Context, cluster *client.Client) erro
 		if isSubmodule(header) && imported > 0 {
 			imported, isValue = imported-1, false
 		}
-		if !isValue {
+		if !isValue || header.Name == queueName || header.Name == snapshotName {
 			return nil
 		}
 		value, err := io.ReadAll(io.LimitReader(content, limits.ValueSize+1))

@@ -1,18 +1,16 @@
 package operate
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"time"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/disk"
 
 	"github.com/branchyard/branchyard/internal/cli"
@@ -25,8 +23,8 @@ func newBackup() *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save one consistent snapshot to a file",
-		Long: `Save the files, context, counters and mailboxes at the head, with the policy and the tenants' settings,
-while the cluster serves. History, receipts, queued runs, tokens and secrets are not saved.
+		Long: `Save the files, context, counters and mailboxes at the head, with the policy, the tenants' settings,
+queued runs and runs' snapshots, while the cluster serves. History, receipts, tokens and secrets are not saved.
 FILE appears only when it is whole.`,
 		Example: "  branchyard backup workspace.tar.zst",
 		Args:    cobra.ExactArgs(1),
@@ -49,7 +47,6 @@ FILE appears only when it is whole.`,
 			if err := disk.SyncDir(vfs.Default, filepath.Dir(c.Operands[0])); err != nil {
 				return err
 			}
-			warnOfQueuedRuns(c)
 			return reportBackup(c, "saved", summary)
 		}),
 	}
@@ -60,7 +57,9 @@ func newRestore() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Make a new cluster from a backup",
 		Long: `Load a backup into a cluster that has no commits. If BRANCHYARD_DIR holds no cluster, a local one is
-started there first. Versions count from 1 again, and tenants need new tokens and secrets.`,
+started there first. Versions count from 1 again, and tenants need new tokens and secrets.
+Queued runs that had not ended start at once, unless their tenant needs its secrets. Let nobody else use the
+cluster until this has returned.`,
 		Example: "  BRANCHYARD_DIR=./new branchyard restore workspace.tar.zst",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -90,16 +89,16 @@ started there first. Versions count from 1 again, and tenants need new tokens an
 
 func reportBackup(c cli.Call, verb string, summary backup.Summary) error {
 	return cli.Report(c.Command, summary, func(out io.Writer) {
-		fmt.Fprintf(out, "%s version %d: %s and %s\n", verb, summary.Version, cli.Count(summary.Files, "file"), cli.Count(summary.Values, "other value"))
+		files, values := cli.Count(summary.Files, "file"), cli.Count(summary.Values, "other value")
+		fmt.Fprintf(out, "%s version %d: %s and %s\n", verb, summary.Version, files, values)
+		if summary.Snapshots > 0 {
+			fmt.Fprintf(out, "%s %s\n", verb, cli.Count(summary.Snapshots, "snapshot"))
+		}
+		if len(summary.Queues) > 0 {
+			fmt.Fprintf(out, "%s the queued runs of %s\n", verb, strings.Join(summary.Queues, ", "))
+		}
+		for _, note := range summary.Notes {
+			fmt.Fprintln(out, note)
+		}
 	})
-}
-
-// warnOfQueuedRuns says nothing if the cluster cannot tell, since a backup needs only its stores.
-func warnOfQueuedRuns(c cli.Call) {
-	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
-	defer cancel()
-	runs, _ := c.Cluster.Runs(ctx, &api.ListRunsRequest{LiveOnly: true, Limit: 1})
-	if len(runs.GetQueued()) > 0 {
-		fmt.Fprintln(c.ErrOrStderr(), "branchyard: some runs are still queued, and a backup does not hold them")
-	}
 }

@@ -29,8 +29,8 @@ It never touches the cluster in BRANCHYARD_DIR. One of every fault takes about t
 
 A fault is ACTION:TARGET.
   actions  kill, pause, isolate, mute (nothing out), deafen (nothing in), delay,
-           empty-disk, old-disk, damage, truncate, crash-loop and preempt (worker only),
-           outage (zone only; it lasts until the shards are copied)
+           empty-disk, old-disk, damage, truncate, hung-disk (sequencer or store),
+           crash-loop and preempt (worker only), outage (zone only; it lasts until the shards are copied)
   targets  leader, follower, store, gateway, worker, zone (kill, pause, isolate, outage),
            minority (isolate only), all (kill only)
 

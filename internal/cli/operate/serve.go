@@ -18,15 +18,20 @@ import (
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/store"
 	"github.com/branchyard/branchyard/internal/worker"
+	"github.com/branchyard/branchyard/internal/worker/snapshotbackup"
 )
 
 func roleServer(role string) func(context.Context, *node.Node) error {
 	return map[string]func(context.Context, *node.Node) error{
 		identity.Sequencer: sequencer.Serve,
 		identity.Store:     store.Serve,
-		identity.Gateway:   gateway.Serve,
+		identity.Gateway:   serveGateway,
 		identity.Worker:    worker.Serve,
 	}[role]
+}
+
+func serveGateway(stop context.Context, n *node.Node) error {
+	return gateway.Serve(stop, n, snapshotbackup.Converter{TempDir: n.Dir})
 }
 
 func newServe() *cobra.Command {

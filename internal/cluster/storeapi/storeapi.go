@@ -44,6 +44,7 @@ var (
 	State    = rpc.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
 	Ended    = rpc.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
 	Edits    = rpc.Method[pb.EditsRequest, pb.EditsReply]{ID: 45, Name: "store.edits"}
+	Kept     = rpc.Method[pb.KeptRequest, pb.KeptReply]{ID: 58, Name: "store.kept"}
 	Scan     = rpc.Method[pb.ScanRequest, pb.ScanReply]{ID: 49, Name: "store.scan"}
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -36,10 +37,7 @@ func (t *scheduler) load() ([]*scan, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := &scan{campaign: c}
-		for run := range c.Pending() {
-			s.ids = append(s.ids, run.ID)
-		}
+		s := &scan{c, pendingIDs(c.Campaign)}
 		for found := true; found; {
 			if found, err = t.step(s); err != nil {
 				return nil, err
@@ -53,6 +51,13 @@ func (t *scheduler) load() ([]*scan, error) {
 		t.enlist(s.campaign)
 	}
 	return scans, nil
+}
+
+func pendingIDs(c *schedule.Campaign) (ids []string) {
+	for run := range c.Pending() {
+		ids = append(ids, run.ID)
+	}
+	return ids
 }
 
 // finishScans lets runs start once it is certain how many are live.
@@ -99,6 +104,15 @@ func (t *scheduler) step(s *scan) (bool, error) {
 
 func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campaign, error) {
 	c := t.newCampaign(header)
+	if err := readRuns(ctx, t.cluster, header, c.Campaign); err != nil {
+		c.cancel()
+		return nil, err
+	}
+	return c, nil
+}
+
+// readRuns gives a new campaign the batches that its header counts.
+func readRuns(ctx context.Context, storage Storage, header *pb.CampaignHeader, c *schedule.Campaign) error {
 	add := func(entries []*pb.Entry) error {
 		var index pb.QueueIndex
 		var outcomes pb.QueueOutcomes
@@ -111,18 +125,10 @@ func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campa
 		c.Append(&index, &outcomes)
 		return nil
 	}
-	if err := readBatches(
-		ctx,
-		t.cluster,
-		c.place,
-		0,
-		int(header.Batches),
-		[]string{indexPart, outcomesPart},
-		add,
-	); err != nil {
-		c.cancel()
-		return nil, err
+	parts := []string{indexPart, outcomesPart}
+	if err := readBatches(ctx, storage, placeOf(header), 0, int(header.Batches), parts, add); err != nil {
+		return err
 	}
 	c.Link()
-	return c, nil
+	return nil
 }

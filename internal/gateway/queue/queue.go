@@ -60,6 +60,8 @@ type Cluster interface {
 type Found struct {
 	ID, Owner string
 	Receipt   *api.Receipt
+	// Head is the version at which it ended.
+	Head uint64
 }
 
 // A Start asks for a run.
@@ -106,8 +108,14 @@ func New(ctx context.Context, cluster Cluster) *Service {
 // Changed says that the configuration may have changed.
 func (s *Service) Changed() { signal(s.changed) }
 
+// everywhere stands for all campaigns in an announcement.
+var everywhere Place
+
 // Announced says that another gateway has added runs to a campaign.
 func (s *Service) Announced(ctx context.Context, place Place) error {
+	if place == everywhere {
+		return s.reconcile()
+	}
 	if _, schedules := s.cluster.Tenant(place.Tenant); schedules { // that one has yet to learn of it
 		defer s.Changed()
 	}

@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -51,11 +52,16 @@ func (c *campaign) changes() change {
 	return change{header, outcomes}
 }
 
+func putOutcomes(place Place, outcomes map[int]*pb.QueueOutcomes) (mutations []*pb.Mutation) {
+	for _, batch := range slices.Sorted(maps.Keys(outcomes)) {
+		mutations = append(mutations, put(place.batchKey(batch, outcomesPart), outcomes[batch]))
+	}
+	return mutations
+}
+
 // store writes a change, with any other mutations. A campaign whose runs have all ended is then no longer open.
 func (t *scheduler) store(c *campaign, change change, adds bool, mutations []*pb.Mutation) error {
-	for batch, outcomes := range change.outcomes {
-		mutations = append(mutations, put(c.place.batchKey(batch, outcomesPart), outcomes))
-	}
+	mutations = append(mutations, putOutcomes(c.place, change.outcomes)...)
 	done := change.header.Status.State == api.CampaignDone && !isSingles(c.place.Campaign) // those are erased instead
 	if done {
 		mutations = append(mutations, put(c.place.doneKey(), change.header), remove(c.place.openKey()))

@@ -94,7 +94,7 @@ func (f *fakeCluster) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit,
 func (f *fakeCluster) Find(_ context.Context, tenant string, ids []string) (found []Found, _ error) {
 	for _, id := range ids {
 		if receipt := f.receipt(id); receipt != nil {
-			found = append(found, Found{id, tenant, receipt})
+			found = append(found, Found{ID: id, Owner: tenant, Receipt: receipt})
 		}
 	}
 	return found, nil

@@ -268,3 +268,40 @@ func (b *Branch) loadDebts(saved *pb.SavedBranch) {
 		b.forgotten = append(b.forgotten, d)
 	}
 }
+
+// OweStaleReads takes a branch whose Resume found stale reads to the head, as a repair would. They are owed from then on,
+// along with any that were owed before. The error is ErrCannotRepair if only a new branch would do.
+func (b *Branch) OweStaleReads(judge Judge) (err error) {
+	refusal := b.changeAll(func() {
+		defer b.judgedBy(judge)()
+		err = b.oweStaleReads()
+	})
+	return cmp.Or(refusal, err)
+}
+
+func (b *Branch) oweStaleReads() error {
+	effects, err := b.netEffects(true)
+	if err != nil {
+		return err
+	}
+	r := rebase{Branch: b}
+	if err := r.survey(effects); err != nil {
+		return b.fail(err)
+	}
+	if r.policyChanged() {
+		return errNewPolicy
+	}
+	return r.move()
+}
+
+// OwedChanges describes what a loaded branch still owes of the debts that it was saved with.
+func (b *Branch) OwedChanges() (stale []agent.Stale) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, d := range b.forgotten {
+		if b.owes(d) {
+			stale = append(stale, d.Stale)
+		}
+	}
+	return stale
+}

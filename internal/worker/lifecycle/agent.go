@@ -39,8 +39,10 @@ func (s *session) runAgent() error {
 		return exited(code)
 	case len(s.spec.Command) > 0:
 		code, err := s.runCommand(s.spec.Command, s.sandboxSpec().Env, s.spec.Stdin, true)
-		if err != nil || code == 0 {
+		if err != nil {
 			return err
+		} else if code == 0 {
+			return s.repairInherited()
 		}
 		return exited(code)
 	}

@@ -17,7 +17,11 @@ import (
 // of them may hold the same effects, so at most one lands. Each commit of a family reads that the family's marker is
 // missing, and sets it. The marker is added to the commit and is no part of the branch, so no repair can drop it.
 
-const snapshotPrefix = "snap-"
+// SnapshotPrefix begins the id of every snapshot.
+const SnapshotPrefix = "snap-"
+
+// MarkerOf returns the context key that is set once a snapshot's family has landed.
+func MarkerOf(snapshot string) string { return builtin.FamilyMarker(familyOf(snapshot)) }
 
 // A family is a run's name for its own, once it has one. It is safe for concurrent use.
 type family struct {
@@ -45,7 +49,7 @@ func (f *family) withoutMarker(stale []*pb.Stale) []*pb.Stale {
 
 // familyOf returns the family that a snapshot's id names.
 func familyOf(snapshot string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(snapshot, snapshotPrefix), "-")
+	name, _, _ := strings.Cut(strings.TrimPrefix(snapshot, SnapshotPrefix), "-")
 	return name
 }
 

@@ -222,6 +222,23 @@ func (s *session) adopt(saved *pb.SavedRun) {
 	}
 }
 
+// repairInherited gives the repair command whatever the snapshot's agent had yet to read, and this one has not.
+// No commit would be turned back for that, since the branch is past those changes.
+func (s *session) repairInherited() error {
+	if !s.start.stale || !s.repairsByCommand() || s.end != nil || s.effects != nil {
+		return nil
+	}
+	undelivered := s.deliveries.again()
+	stale := append(s.branch.OwedChanges(), undelivered.Stale...)
+	if len(stale) == 0 {
+		return nil
+	}
+	s.deliveries.acknowledge(undelivered.Serial)
+	s.stale.Store(&stale)
+	s.repairs++
+	return s.repairWithCommand(stale)
+}
+
 // checkSnapshotConflict returns the run's ending if another attempt could not land the snapshot either.
 func (s *session) checkSnapshotConflict(stale []*pb.Stale, conflicts []*api.Conflict, repair bool) error {
 	newest := s.attempt.Load().head

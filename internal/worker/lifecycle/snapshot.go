@@ -116,7 +116,7 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 	if err != nil {
 		return "", 0, err
 	}
-	id = snapshotPrefix + s.family.String() + "-" + s.snapshotIDs.next()
+	id = SnapshotPrefix + s.family.String() + "-" + s.snapshotIDs.next()
 	holder, err := s.acceptHolder(id, saved.Move == nil)
 	if err != nil {
 		return "", 0, err

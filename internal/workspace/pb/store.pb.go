@@ -248,7 +248,7 @@ func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditRow_Kind.Descriptor instead.
 func (AuditRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // FeedRequest asks a sequencer for committed entries. It waits, for a second at most, until there are some.
@@ -1908,6 +1908,146 @@ func (x *EndedReply) GetIndex() uint64 {
 	return 0
 }
 
+// KeptRequest lists a shard's runs that have a prefix, had ended at a version, and still have kept changes.
+type KeptRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Shard  uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The replica must have applied this log index.
+	Index   uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Prefix  string `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The least id to list.
+	First         string `protobuf:"bytes,6,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptRequest) Reset() {
+	*x = KeptRequest{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptRequest) ProtoMessage() {}
+
+func (x *KeptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptRequest.ProtoReflect.Descriptor instead.
+func (*KeptRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *KeptRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *KeptRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *KeptRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *KeptRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *KeptRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *KeptRequest) GetFirst() string {
+	if x != nil {
+		return x.First
+	}
+	return ""
+}
+
+type KeptReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []string               `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The "first" of the next request, or empty at the end.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptReply) Reset() {
+	*x = KeptReply{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptReply) ProtoMessage() {}
+
+func (x *KeptReply) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptReply.ProtoReflect.Descriptor instead.
+func (*KeptReply) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *KeptReply) GetRuns() []string {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *KeptReply) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 // HistoryRequest reads one page of the ends whose head is from first to last, all in one block of versions.
 type HistoryRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1925,7 +2065,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2077,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2090,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -2005,7 +2145,7 @@ type HistoryReply struct {
 
 func (x *HistoryReply) Reset() {
 	*x = HistoryReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2157,7 @@ func (x *HistoryReply) String() string {
 func (*HistoryReply) ProtoMessage() {}
 
 func (x *HistoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2170,7 @@ func (x *HistoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
 func (*HistoryReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryReply) GetEnds() []*End {
@@ -2060,7 +2200,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2212,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2225,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChunkRequest) GetTenant() string {
@@ -2130,7 +2270,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2282,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2295,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Piece) GetShard() uint32 {
@@ -2204,7 +2344,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2356,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2369,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StageRequest) GetTenant() string {
@@ -2255,7 +2395,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2407,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2420,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StageReply) GetIncarnation() uint64 {
@@ -2300,7 +2440,7 @@ type Pieces struct {
 
 func (x *Pieces) Reset() {
 	*x = Pieces{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2452,7 @@ func (x *Pieces) String() string {
 func (*Pieces) ProtoMessage() {}
 
 func (x *Pieces) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2465,7 @@ func (x *Pieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pieces.ProtoReflect.Descriptor instead.
 func (*Pieces) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Pieces) GetPieces() []*Piece {
@@ -2352,7 +2492,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2504,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2517,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardState) GetShard() uint32 {
@@ -2439,7 +2579,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2591,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2604,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreState) GetFormat() uint32 {
@@ -2520,7 +2660,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2672,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2685,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CopyRequest) GetShard() uint32 {
@@ -2579,7 +2719,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2731,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2744,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyReply) GetState() *ShardState {
@@ -2663,7 +2803,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2815,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2828,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuditRequest) GetShard() uint32 {
@@ -2729,7 +2869,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2881,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2894,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditReply) GetRows() []*AuditRow {
@@ -2791,7 +2931,7 @@ type AuditRow struct {
 
 func (x *AuditRow) Reset() {
 	*x = AuditRow{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2943,7 @@ func (x *AuditRow) String() string {
 func (*AuditRow) ProtoMessage() {}
 
 func (x *AuditRow) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2956,7 @@ func (x *AuditRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRow.ProtoReflect.Descriptor instead.
 func (*AuditRow) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AuditRow) GetKind() AuditRow_Kind {
@@ -2878,7 +3018,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +3030,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3043,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StateRequest) GetShard() uint32 {
@@ -2924,7 +3064,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3076,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3248,17 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\n" +
 	"EndedReply\x12\x12\n" +
 	"\x04runs\x18\x01 \x03(\tR\x04runs\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x99\x01\n" +
+	"\vKeptRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05first\x18\x06 \x01(\tR\x05first\"3\n" +
+	"\tKeptReply\x12\x12\n" +
+	"\x04runs\x18\x01 \x03(\tR\x04runs\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x9e\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -3212,7 +3362,7 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
@@ -3241,53 +3391,55 @@ var file_branchyard_cluster_store_proto_goTypes = []any{
 	(*ReceiptReply)(nil),         // 24: branchyard.cluster.ReceiptReply
 	(*EndedRequest)(nil),         // 25: branchyard.cluster.EndedRequest
 	(*EndedReply)(nil),           // 26: branchyard.cluster.EndedReply
-	(*HistoryRequest)(nil),       // 27: branchyard.cluster.HistoryRequest
-	(*HistoryReply)(nil),         // 28: branchyard.cluster.HistoryReply
-	(*ChunkRequest)(nil),         // 29: branchyard.cluster.ChunkRequest
-	(*Piece)(nil),                // 30: branchyard.cluster.Piece
-	(*StageRequest)(nil),         // 31: branchyard.cluster.StageRequest
-	(*StageReply)(nil),           // 32: branchyard.cluster.StageReply
-	(*Pieces)(nil),               // 33: branchyard.cluster.Pieces
-	(*ShardState)(nil),           // 34: branchyard.cluster.ShardState
-	(*StoreState)(nil),           // 35: branchyard.cluster.StoreState
-	(*CopyRequest)(nil),          // 36: branchyard.cluster.CopyRequest
-	(*CopyReply)(nil),            // 37: branchyard.cluster.CopyReply
-	(*AuditRequest)(nil),         // 38: branchyard.cluster.AuditRequest
-	(*AuditReply)(nil),           // 39: branchyard.cluster.AuditReply
-	(*AuditRow)(nil),             // 40: branchyard.cluster.AuditRow
-	(*StateRequest)(nil),         // 41: branchyard.cluster.StateRequest
-	(*VersionsReply_Change)(nil), // 42: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 43: branchyard.cluster.Body
-	(*Search)(nil),               // 44: branchyard.cluster.Search
-	(*End)(nil),                  // 45: branchyard.cluster.End
-	(*Edit)(nil),                 // 46: branchyard.cluster.Edit
+	(*KeptRequest)(nil),          // 27: branchyard.cluster.KeptRequest
+	(*KeptReply)(nil),            // 28: branchyard.cluster.KeptReply
+	(*HistoryRequest)(nil),       // 29: branchyard.cluster.HistoryRequest
+	(*HistoryReply)(nil),         // 30: branchyard.cluster.HistoryReply
+	(*ChunkRequest)(nil),         // 31: branchyard.cluster.ChunkRequest
+	(*Piece)(nil),                // 32: branchyard.cluster.Piece
+	(*StageRequest)(nil),         // 33: branchyard.cluster.StageRequest
+	(*StageReply)(nil),           // 34: branchyard.cluster.StageReply
+	(*Pieces)(nil),               // 35: branchyard.cluster.Pieces
+	(*ShardState)(nil),           // 36: branchyard.cluster.ShardState
+	(*StoreState)(nil),           // 37: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 38: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 39: branchyard.cluster.CopyReply
+	(*AuditRequest)(nil),         // 40: branchyard.cluster.AuditRequest
+	(*AuditReply)(nil),           // 41: branchyard.cluster.AuditReply
+	(*AuditRow)(nil),             // 42: branchyard.cluster.AuditRow
+	(*StateRequest)(nil),         // 43: branchyard.cluster.StateRequest
+	(*VersionsReply_Change)(nil), // 44: branchyard.cluster.VersionsReply.Change
+	(*Body)(nil),                 // 45: branchyard.cluster.Body
+	(*Search)(nil),               // 46: branchyard.cluster.Search
+	(*End)(nil),                  // 47: branchyard.cluster.End
+	(*Edit)(nil),                 // 48: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
 	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	43, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	45, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
 	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
 	10, // 5: branchyard.cluster.LookupReply.changes:type_name -> branchyard.cluster.PathChanges
 	0,  // 6: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
 	7,  // 7: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
 	10, // 8: branchyard.cluster.ListReply.changes:type_name -> branchyard.cluster.PathChanges
-	44, // 9: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
+	46, // 9: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
 	7,  // 10: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
-	43, // 11: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	42, // 12: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	45, // 13: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	45, // 14: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
-	30, // 15: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
-	30, // 16: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	34, // 17: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	34, // 18: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	30, // 19: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	40, // 20: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	45, // 11: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	44, // 12: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	47, // 13: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	47, // 14: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	32, // 15: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
+	32, // 16: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
+	36, // 17: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	36, // 18: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	32, // 19: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	42, // 20: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
 	3,  // 21: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
 	7,  // 22: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
 	7,  // 23: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	46, // 24: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	48, // 24: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -3309,7 +3461,7 @@ func file_branchyard_cluster_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,42 @@
+# Backing up queued runs and snapshots
+
+A queued run is promised its receipt from the moment that it is stored. A backup left the queue out, so a restore lost runs that had been acknowledged.
+It left snapshots out too, and a queued run may start from one. Only the chosen designs were built, apart from where this says otherwise.
+
+## The queue
+
+The queue is context values, so it can be read at the backup's version. But its saved outcomes trail the receipts by up to 5 s, and a backup has no receipts.
+A plain copy would land those runs twice.
+
+| option | why not |
+| --- | --- |
+| pause the queue and let its live runs end | runs last minutes, and a backup must not stop the work |
+| have each queued run commit its own outcome | every run would pay a changed key at the leader, for something that happens once a day |
+| put receipts in the backup | they name versions that the new cluster does not have, and there may be hundreds of millions |
+| **ask about each run that the stored queue has as unended** | chosen. It is the scan that a scheduler makes when it takes over |
+
+A run's end records the head at that moment. So "had ended at the backup's version" is exact, however long the backup takes.
+
+A restore writes the values as the queue's own commits, which `revert` leaves alone. Each reads that the queue's root key is missing, and the last one sets it.
+So gateways find the runs only once all are there, and a call that arrives late fails.
+
+Secrets are not in a backup. A million runs would fail at once for lack of a key, so a tenant that had both secrets and a queue comes back paused.
+Pausing every tenant would have made `restore` leave a cluster that refuses work.
+
+## Snapshots
+
+A snapshot's reads are true at an old version, and the new cluster has only the backup's.
+
+| option | why not |
+| --- | --- |
+| restore the old files as earlier versions | `log` would show states that the workspace never had |
+| keep only snapshots whose reads still hold | the stale ones have the most work in them |
+| refresh each, and keep the result as not yet delivered | built first. It lets an open branch land at its second `commit`, without reading anything again |
+| **move each to the backup's version, as a repair would** | chosen. A snapshot could already be taken in the middle of a repair, so the format has not changed |
+
+The restore then points each read at the restored file. That found [a bug](bugs/repair-ignores-a-snapshots-debts.md) in repairs.
+
+Snapshots have no index. Walking the history for them would take as long as `verify`, so a store lists its receipts by prefix.
+A family that has landed is skipped after one lookup. That is most of them.
+
+The gateway is handed the code that moves a branch. Calling a worker would have kept the roles further apart, but a backup would then need a worker with room.
