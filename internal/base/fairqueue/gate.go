@@ -3,11 +3,16 @@ package fairqueue
 import (
 	"context"
 	"sync"
+
+	"github.com/branchyard/branchyard/internal/base/tasks"
 )
 
 // A Gate lets a fixed number of callers in at once, and queues the rest fairly.
 // While a slot is free, entering costs one lock and allocates nothing.
 type Gate struct {
+	// Runtime is where callers wait. It may be set before the first call.
+	Runtime tasks.Runtime
+
 	mutex sync.Mutex
 	queue *Queue[chan struct{}]
 	slots int
@@ -41,10 +46,8 @@ func (g *Gate) Acquire(ctx context.Context, tenant string, cost uint64) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case <-turn:
+	if g.Runtime.Receive(ctx, turn) {
 		return nil
-	case <-ctx.Done():
 	}
 	g.mutex.Lock()
 	removed := g.queue.Remove(tenant, func(other chan struct{}) bool { return other == turn })

@@ -98,12 +98,10 @@ func (s source) changes(ctx context.Context, after, through uint64) ([]*change, 
 // recall extends the recent changes to a version, and returns those in a range. They are all that came after first.
 func (s source) recall(ctx context.Context, after, through uint64) (first uint64, changes []*change, err error) {
 	r := &s.recent
-	select {
-	case r.turn <- struct{}{}:
-		defer func() { <-r.turn }()
-	case <-ctx.Done():
-		return 0, nil, ctx.Err()
+	if err := s.stores.Runtime().Acquire(ctx, r.turn); err != nil {
+		return 0, nil, err
 	}
+	defer func() { <-r.turn }()
 	if r.through < after {
 		r.after, r.through, r.changes = after, after, nil
 		r.bytes.Store(0)

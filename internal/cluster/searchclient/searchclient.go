@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
@@ -33,7 +31,9 @@ type Client struct {
 
 // New returns a client that remembers nothing yet.
 func New(stores *storeclient.Client) *Client {
-	return &Client{stores: stores, Pages: fairqueue.NewGate(pagesAtOnce, fairqueue.Options{}), recent: recent{turn: make(chan struct{}, 1)}}
+	pages := fairqueue.NewGate(pagesAtOnce, fairqueue.Options{})
+	pages.Runtime = stores.Runtime()
+	return &Client{stores: stores, Pages: pages, recent: recent{turn: make(chan struct{}, 1)}}
 }
 
 // For returns a source that reads on a tenant's behalf. Scans borrow from its share of memory, and charge
@@ -65,14 +65,20 @@ func (s source) Scan(ctx context.Context, version uint64, spec *pb.Search) (page
 		pages = append(pages, page)
 		return nil
 	}
-	shards, ctx := errgroup.WithContext(ctx)
-	for shard := range s.stores.Shards() {
-		shards.Go(func() error {
-			return s.scanShard(ctx, &pb.ScanRequest{Tenant: s.tenant, Version: version, Shard: uint32(shard), Search: spec}, keep)
-		})
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	err = s.stores.Runtime().Each(s.stores.Shards(), func(shard int) error {
+		request := &pb.ScanRequest{Tenant: s.tenant, Version: version, Shard: uint32(shard), Search: spec}
+		err := s.scanShard(ctx, request, keep)
+		if err != nil {
+			fail(err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, context.Cause(ctx) // the other shards' errors follow from it
 	}
-	err = shards.Wait()
-	return pages, err
+	return pages, nil
 }
 
 func (s source) scanShard(ctx context.Context, request *pb.ScanRequest, keep func(*pb.ScanReply) error) (err error) {

@@ -36,19 +36,17 @@ func (c *Client) placed(ctx context.Context) (*routes, error) {
 		if r := c.currentRoutes(); len(r.groups) > 0 {
 			return r, nil
 		}
-		if err := pause(ctx, minHedge, errNoStores); err != nil {
+		if err := c.pause(ctx, minHedge, errNoStores); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func pause(ctx context.Context, length time.Duration, cause error) error {
-	select {
-	case <-time.After(length):
-		return nil
-	case <-ctx.Done():
+func (c *Client) pause(ctx context.Context, length time.Duration, cause error) error {
+	if !c.runtime.Sleep(ctx, length) {
 		return gaveUp(ctx, cause)
 	}
+	return nil
 }
 
 func gaveUp(ctx context.Context, last error) error {
@@ -118,7 +116,7 @@ func ask[Request, Reply any](ctx context.Context, c *Client, method rpc.Method[R
 	for {
 		parts := []part{{group: c.currentRoutes().groups[shard], shard: shard}}
 		r := round[Request, Reply]{Client: c, method: method, version: version, large: large, parts: parts, prepare: prepare}
-		if again, err := retries.again(ctx, r.run(ctx, &retries.outage)); !again {
+		if again, err := retries.again(ctx, c, r.run(ctx, &retries.outage)); !again {
 			return good, err
 		}
 	}

@@ -6,7 +6,6 @@ package storeclient
 
 import (
 	"hash/maphash"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cache"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -24,7 +24,8 @@ var ErrCollected = storeapi.ErrCollected
 
 // A Client is safe for concurrent use. A process needs one.
 type Client struct {
-	peers   *rpc.Pool
+	runtime tasks.Runtime
+	connect func(address string) wire
 	config  func() *pb.Config
 	started time.Time
 	phase   int // of its turns among replicas
@@ -41,11 +42,15 @@ type Client struct {
 
 // New returns a client of the stores that config names. Its caches hold about cacheBytes.
 func New(peers *rpc.Pool, config func() *pb.Config, cacheBytes int64) *Client {
+	return newClient(tasks.Runtime{}, func(address string) wire { return wire{Client: peers.To(address)} }, config, cacheBytes)
+}
+
+func newClient(runtime tasks.Runtime, connect func(string) wire, config func() *pb.Config, cacheBytes int64) *Client {
 	// Each cached path costs the collector time, so past these sizes all goes to the pages of large files.
 	pathBytes, ropeBytes := min(cacheBytes/3*2, 512<<20), min(cacheBytes/6, 128<<20)
 	return &Client{
-		peers: peers, config: config, started: time.Now(), phase: rand.IntN(1 << 16),
-		files:  newPathCache(pathBytes),
+		runtime: runtime, connect: connect, config: config, started: runtime.Now(), phase: int(uint16(runtime.Uint64())),
+		files:  newPathCache(runtime, pathBytes),
 		blocks: newShared[block, []byte](cacheBytes-pathBytes-ropeBytes, 4),
 		ropes:  newShared[string, *ropes](ropeBytes, 1),
 	}
@@ -58,7 +63,7 @@ func (c *Client) Shards() int { return len(c.config().GetShards()) }
 type store struct {
 	name   string
 	number int // from 0, in the order in which the client met them
-	wire   *rpc.Client
+	wire   wire
 	// reached is the newest version that it has answered for, and reachedAt is when it first did.
 	reached   atomic.Uint64
 	reachedAt atomic.Int64
@@ -115,7 +120,7 @@ func (c *Client) storesAt(names []string, addresses map[string]string) (stores [
 		if address, ok := addresses[name]; ok {
 			known, met := c.stores.Load(address)
 			if !met {
-				known, _ = c.stores.LoadOrStore(address, &store{name: name, number: int(c.met.Add(1) - 1), wire: c.peers.To(address)})
+				known, _ = c.stores.LoadOrStore(address, &store{name: name, number: int(c.met.Add(1) - 1), wire: c.connect(address)})
 			}
 			stores = append(stores, known.(*store))
 		}

@@ -74,7 +74,7 @@ func (s Snapshot) filePage(ctx context.Context, path string, file *pb.Entry, num
 }
 
 // pages yields all of something in order, asking for a few pages ahead, and checks a body's hash at the end.
-func pages(ctx context.Context, size uint64, body *pb.Body, read func(context.Context, uint64) ([]byte, error)) iter.Seq2[[]byte, error] {
+func (c *Client) pages(ctx context.Context, size uint64, body *pb.Body, read func(context.Context, uint64) ([]byte, error)) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		if size <= storeapi.PageSize {
 			if size > 0 {
@@ -89,18 +89,20 @@ func pages(ctx context.Context, size uint64, body *pb.Body, read func(context.Co
 		type page struct {
 			data []byte
 			err  error
+			done chan struct{}
 		}
-		var pending []chan page
+		var pending []*page
 		for next := uint64(0); next < count || len(pending) > 0; pending = pending[1:] {
 			for ; next < count && len(pending) < ahead; next++ {
-				result, number := make(chan page, 1), next
+				result, number := &page{done: make(chan struct{})}, next
 				pending = append(pending, result)
-				go func() {
-					data, err := read(ctx, number)
-					result <- page{data, err}
-				}()
+				c.runtime.Go(func() {
+					result.data, result.err = read(ctx, number)
+					close(result.done)
+				})
 			}
-			result := <-pending[0]
+			result := pending[0]
+			c.runtime.Receive(context.Background(), result.done) // the read ends with ctx
 			if !yield(result.data, result.err) || result.err != nil {
 				return
 			} else if body != nil {
@@ -118,7 +120,7 @@ func (s Snapshot) filePages(ctx context.Context, path string, file *pb.Entry) it
 	if file.Edits > 0 {
 		body = nil
 	}
-	return pages(ctx, file.Size, body, func(ctx context.Context, number uint64) ([]byte, error) {
+	return s.client.pages(ctx, file.Size, body, func(ctx context.Context, number uint64) ([]byte, error) {
 		return s.filePage(ctx, path, file, number, file.Size <= storeapi.PageSize)
 	})
 }
@@ -216,7 +218,7 @@ func (c *Client) RunBody(ctx context.Context, tenant, run string, body *pb.Body)
 	if err != nil {
 		return nil, err
 	}
-	return join(body.Size, pages(ctx, body.Size, body, func(ctx context.Context, number uint64) ([]byte, error) {
+	return join(body.Size, c.pages(ctx, body.Size, body, func(ctx context.Context, number uint64) ([]byte, error) {
 		return c.page(ctx, &pb.ReadRequest{Tenant: tenant, Shard: uint32(shard), Body: body}, body.Size, number, body)
 	}))
 }

@@ -76,7 +76,7 @@ func (s Snapshot) Keys(ctx context.Context, space pb.Space, prefix, after string
 		for shard := len(cursors); shard < shards; shard++ {
 			cursors = append(cursors, &keyCursor{request: &pb.ListRequest{Shard: uint32(shard), Space: space, Prefix: prefix, After: after, Content: values}})
 		}
-		err := each(len(cursors), func(shard int) (err error) {
+		err := s.client.runtime.Each(len(cursors), func(shard int) (err error) {
 			if c := cursors[shard]; len(c.entries) == 0 && !c.ended {
 				c.entries, err = s.nextPage(ctx, c.request)
 				c.ended = len(c.request.Page) == 0

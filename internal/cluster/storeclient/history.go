@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
+	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
@@ -129,18 +129,15 @@ func (c *Client) Ended(ctx context.Context, tenant string, runs []string) (ended
 		shard := keys.ShardOfName(run, len(r.groups))
 		byShard[shard] = append(byShard[shard], run)
 	}
-	var shards errgroup.Group
 	var mutex sync.Mutex
-	at = math.MaxUint64
-	for shard, runs := range byShard {
-		shards.Go(func() error {
-			reply, err := ask(ctx, c, storeapi.Ended, shard, &pb.EndedRequest{Tenant: tenant, Runs: runs}, nil)
-			mutex.Lock()
-			defer mutex.Unlock()
-			ended, at = append(ended, reply.GetRuns()...), min(at, reply.GetIndex())
-			return err
-		})
-	}
-	err = shards.Wait()
+	shards, at := slices.Sorted(maps.Keys(byShard)), uint64(math.MaxUint64)
+	err = c.runtime.Each(len(shards), func(i int) error {
+		request := &pb.EndedRequest{Tenant: tenant, Runs: byShard[shards[i]]}
+		reply, err := ask(ctx, c, storeapi.Ended, shards[i], request, nil)
+		mutex.Lock()
+		defer mutex.Unlock()
+		ended, at = append(ended, reply.GetRuns()...), min(at, reply.GetIndex())
+		return err
+	})
 	return ended, at, err
 }

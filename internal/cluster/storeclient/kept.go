@@ -16,7 +16,7 @@ func (s Snapshot) KeptRuns(ctx context.Context, prefix string, index uint64) ([]
 		return nil, err
 	}
 	byShard := make([][]string, len(routes.groups))
-	err = each(len(byShard), func(shard int) error {
+	err = s.client.runtime.Each(len(byShard), func(shard int) error {
 		for first := prefix; first != ""; {
 			request := &pb.KeptRequest{
 				Tenant: s.Tenant, Shard: uint32(shard), Index: index, Version: s.Version, Prefix: prefix, First: first,

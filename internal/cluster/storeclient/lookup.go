@@ -31,7 +31,7 @@ func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, co
 			return nil, err
 		}
 		r := round[pb.LookupRequest, pb.LookupReply]{Client: s.client, method: storeapi.Lookup, version: s.Version, parts: l.split(routes, names), prepare: l.prepare}
-		if again, err := retries.again(ctx, r.run(ctx, &retries.outage)); err != nil {
+		if again, err := retries.again(ctx, s.client, r.run(ctx, &retries.outage)); err != nil {
 			return nil, err
 		} else if !again {
 			return l.entries, nil

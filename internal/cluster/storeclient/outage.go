@@ -37,10 +37,10 @@ type outageWatch struct {
 
 // look is for a call that is late or has failed, and still needs some shards.
 func (w *outageWatch) look(ctx context.Context, c *Client, staging bool, shards ...int) {
-	if w.ended != nil || time.Since(w.looked) < outageLook {
+	if w.ended != nil || c.runtime.Since(w.looked) < outageLook {
 		return
 	}
-	w.looked = time.Now()
+	w.looked = c.runtime.Now()
 	observer, observed := ctx.Value(observerKey{}).(OutageObserver)
 	if !observed {
 		return

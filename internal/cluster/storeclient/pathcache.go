@@ -1,11 +1,11 @@
 package storeclient
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cache"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -34,6 +34,7 @@ type changeCursor struct {
 
 // pathCache holds one version of each path and listing that was read lately, with the content of small files.
 type pathCache struct {
+	runtime tasks.Runtime
 	largest int // the weight of an item
 
 	mutex sync.Mutex
@@ -45,8 +46,9 @@ type pathCache struct {
 	budget  changeBudget
 }
 
-func newPathCache(capacity int64) *pathCache {
-	return &pathCache{largest: int(capacity / 8), table: cache.NewTable[*file](capacity, rand.Uint64(), nil)}
+func newPathCache(runtime tasks.Runtime, capacity int64) *pathCache {
+	table := cache.NewTable[*file](capacity, runtime.Uint64(), nil)
+	return &pathCache{runtime: runtime, largest: int(capacity / 8), table: table}
 }
 
 // FollowChanges lets reads be answered from the cache, with no call. It suits a client that reads all the time, and
@@ -78,7 +80,7 @@ func (c *pathCache) answers(f *file, version uint64, onlyCurrent bool) bool {
 	if !c.holds(&f.validity, version) {
 		return false
 	}
-	return !onlyCurrent || c.isOpen(&f.validity) && time.Since(c.cursors[f.shard].heard) < storeapi.FeedRest
+	return !onlyCurrent || c.isOpen(&f.validity) && c.runtime.Since(c.cursors[f.shard].heard) < storeapi.FeedRest
 }
 
 // entry returns what is at a path, or nil if that is not known.
@@ -174,7 +176,7 @@ func (c *pathCache) changesAfter(shards int) []uint64 {
 	if c.recent == nil {
 		return nil
 	}
-	now := time.Now()
+	now := c.runtime.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.budget.ask(now) {
@@ -195,7 +197,7 @@ func (c *pathCache) apply(changes *pb.PathChanges) {
 	if changes == nil {
 		return
 	}
-	now := time.Now()
+	now := c.runtime.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.budget.pay(changes)

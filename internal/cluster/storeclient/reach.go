@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -15,13 +14,13 @@ const cutOffLooks = 8
 
 // WatchReach reports each second, until ctx ends, whether this node is cut off from a shard that the leader still hears from.
 func (c *Client) WatchReach(ctx context.Context, report func(cutOff bool)) {
-	for look, agreeing := c.phase, 0; sleep.For(ctx, time.Second); look++ {
+	for look, agreeing := c.phase, 0; c.runtime.Sleep(ctx, time.Second); look++ {
 		r := c.currentRoutes()
 		if len(r.groups) == 0 {
 			continue
 		}
 		for _, s := range r.groups[look%len(r.groups)].stores { // only a call shows silence, and an idle node makes none
-			storeapi.State.Go(s.wire, &pb.StateRequest{}, func(*pb.ShardState, error) {})
+			send(storeapi.State, s.wire, &pb.StateRequest{}, func(*pb.ShardState, error) {})
 		}
 		if agreeing++; !slices.ContainsFunc(r.groups, r.outOfReach) {
 			agreeing = 0

@@ -29,7 +29,7 @@ type retrier struct {
 }
 
 // again reports whether a round that ended with err should be followed by another, and if so pauses first.
-func (r *retrier) again(ctx context.Context, err error) (bool, error) {
+func (r *retrier) again(ctx context.Context, c *Client, err error) (bool, error) {
 	if err == nil {
 		return false, nil
 	}
@@ -40,6 +40,6 @@ func (r *retrier) again(ctx context.Context, err error) (bool, error) {
 	if failure, ok := errors.AsType[storeError](err); ok && !errors.Is(err, rpc.ErrUnreachable) {
 		refuser = &failure.store.wire.Health
 	}
-	err = pause(ctx, r.backoff.Next(refuser, minPause, maxPause), err)
+	err = c.pause(ctx, r.backoff.NextFrom(c.runtime.Uint64(), refuser, minPause, maxPause), err)
 	return err == nil, err
 }

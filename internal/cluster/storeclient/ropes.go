@@ -39,12 +39,10 @@ func (s Snapshot) Rope(ctx context.Context, path string, file *pb.Entry) (rope.R
 		return rope.New(file.Content), nil
 	}
 	known := s.client.ropesOf(path, file)
-	select {
-	case known.turn <- struct{}{}:
-		defer func() { <-known.turn }()
-	case <-ctx.Done():
-		return rope.Rope{}, ctx.Err()
+	if err := s.client.runtime.Acquire(ctx, known.turn); err != nil {
+		return rope.Rope{}, err
 	}
+	defer func() { <-known.turn }()
 	place, found := slices.BinarySearchFunc(known.versions, file.Edits, func(v version, edits uint64) int { return cmp.Compare(v.edits, edits) })
 	if found {
 		return known.versions[place].content, nil

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 )
@@ -88,7 +89,7 @@ type answer[Reply any] struct {
 }
 
 func (r *round[Request, Reply]) run(ctx context.Context, outage *outageWatch) error {
-	start, mostCalls := time.Since(r.started), 0
+	start, mostCalls := r.runtime.Since(r.started), 0
 	now := start
 	delay := min(max(hedgeFactor*time.Duration(r.latency.Load()), minHedge), maxHedge)
 	for i := range r.parts {
@@ -104,7 +105,7 @@ func (r *round[Request, Reply]) run(ctx context.Context, outage *outageWatch) er
 	} else if !r.large {
 		r.sendTrials(now, delay/2)
 	}
-	hedge := time.NewTimer(delay)
+	hedge := r.runtime.NewTimer(delay)
 	defer hedge.Stop()
 	for {
 		awaited, hedging := r.waiting, false
@@ -112,15 +113,14 @@ func (r *round[Request, Reply]) run(ctx context.Context, outage *outageWatch) er
 			awaited = 1
 		}
 		if !r.inbox.await(awaited) {
-			select {
-			case <-r.inbox.wake:
-			case <-hedge.C:
+			switch r.runtime.Wait(ctx, &hedge, r.inbox.wake, nil) {
+			case tasks.TimedOut:
 				hedging, r.hurried = true, true
-			case <-ctx.Done():
+			case tasks.Cancelled:
 				return r.last
 			}
 		}
-		for now = time.Since(r.started); len(r.inbox.answers) > 0; {
+		for now = r.runtime.Since(r.started); len(r.inbox.answers) > 0; {
 			if final := r.take(<-r.inbox.answers, now); final != nil {
 				return final
 			}
@@ -210,22 +210,22 @@ func (r *round[Request, Reply]) call(to *store, parts []*part, now time.Duration
 	}
 	r.waiting++
 	request, take := r.prepare(parts)
-	in, sent := r.inbox, r.started.Add(now)
-	r.method.Go(to.wire, request, func(reply *Reply, err error) {
-		in.put(answer[Reply]{to, parts, take, time.Since(sent), reply, err}, err != nil)
+	in, runtime, sent := r.inbox, r.runtime, r.started.Add(now)
+	send(r.method, to.wire, request, func(reply *Reply, err error) {
+		in.put(answer[Reply]{to, parts, take, runtime.Since(sent), reply, err}, err != nil)
 	})
 }
 
 // sendTrials gives a copy of some part to each store that is due for one, to answer within a limit.
 func (r *round[Request, Reply]) sendTrials(now, limit time.Duration) {
-	sent := r.started.Add(now)
+	runtime, sent := r.runtime, r.started.Add(now)
 	for i := range r.parts {
 		p := &r.parts[i]
 		for _, s := range p.order[p.asked:] {
 			if health := &s.wire.Health; health.TakeTrial(sent) {
 				request, _ := r.prepare([]*part{p})
-				r.method.Go(s.wire, request, func(_ *Reply, err error) {
-					health.EndTrial(sent, err == nil && time.Since(sent) < limit)
+				send(r.method, s.wire, request, func(_ *Reply, err error) {
+					health.EndTrial(sent, err == nil && runtime.Since(sent) < limit)
 				})
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -27,7 +26,7 @@ func (c *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (*pb.Sca
 		order, _ := c.order(r.groups[request.Shard], 0, time.Duration(request.Shard)*turn)
 		for _, s := range order {
 			var reply *pb.ScanReply
-			if reply, err = scanAt(ctx, s.wire, request, patience); err == nil {
+			if reply, err = c.scanAt(ctx, s.wire, request, patience); err == nil {
 				return reply, nil
 			} else if storeapi.Final(err) != nil {
 				break
@@ -35,14 +34,14 @@ func (c *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (*pb.Sca
 			err = storeError{s, err}
 		}
 		retries.outage.look(ctx, c, false, int(request.Shard))
-		if again, err := retries.again(ctx, err); !again {
+		if again, err := retries.again(ctx, c, err); !again {
 			return nil, err
 		}
 	}
 }
 
-func scanAt(ctx context.Context, store *rpc.Client, request *pb.ScanRequest, patience time.Duration) (*pb.ScanReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (c *Client) scanAt(ctx context.Context, to wire, request *pb.ScanRequest, limit time.Duration) (*pb.ScanReply, error) {
+	ctx, cancel := c.runtime.WithTimeout(ctx, limit)
 	defer cancel()
-	return storeapi.Scan.Call(ctx, store, request)
+	return call(ctx, c.runtime, storeapi.Scan, to, request)
 }

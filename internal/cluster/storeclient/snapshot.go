@@ -6,8 +6,6 @@ import (
 	"math/big"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -45,18 +43,6 @@ func (s Snapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*
 func (s Snapshot) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
 	s.onlyCurrent = true
 	return storeapi.UnlessSuperseded(s.lookup(ctx, space, names, true))
-}
-
-// each calls do for every number below count at once, and returns the first error.
-func each(count int, do func(int) error) error {
-	if count == 1 {
-		return do(0)
-	}
-	var all errgroup.Group
-	for i := range count {
-		all.Go(func() error { return do(i) })
-	}
-	return all.Wait()
 }
 
 // List returns a directory's entries, sorted by name. The root is "". A missing directory has none.

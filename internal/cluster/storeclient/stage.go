@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/failover"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -109,7 +110,7 @@ func (t *transfer) complete() bool {
 func (t *transfer) hasMore() bool { return len(t.again) > 0 || t.next.upload < len(t.uploads) }
 
 // tick lets a transfer that failed go on, once its pause is over.
-func (t *transfer) tick(now time.Time) {
+func (t *transfer) tick(now time.Time, random uint64) {
 	if t.failure == nil || t.inFlight > 0 || t.store.wire.Silent() {
 		return
 	}
@@ -118,7 +119,8 @@ func (t *transfer) tick(now time.Time) {
 		return
 	}
 	if t.retryAt.IsZero() {
-		t.retryAt = now.Add(t.backoff.Next(&t.store.wire.Health, stageRetry, maxStagePause) - stageRetry)
+		pause := t.backoff.NextFrom(random, &t.store.wire.Health, stageRetry, maxStagePause)
+		t.retryAt = now.Add(pause - stageRetry)
 	}
 	if !now.Before(t.retryAt) {
 		t.failure, t.retryAt = nil, time.Time{}
@@ -157,7 +159,8 @@ func (s *staging) plan(uploads []Upload) error {
 }
 
 func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
-	tick := time.NewTicker(stageRetry)
+	runtime := s.client.runtime
+	tick := runtime.NewTimer(stageRetry)
 	defer tick.Stop()
 	var outage outageWatch
 	defer outage.end()
@@ -194,17 +197,17 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 		if s.inbox.await(awaited) {
 			continue
 		}
-		select {
-		case <-s.inbox.wake:
-		case now := <-tick.C:
+		switch runtime.Wait(ctx, &tick, s.inbox.wake, nil) {
+		case tasks.TimedOut:
+			tick.Reset(stageRetry)
 			if s.moved() {
 				return nil, errMoved
 			}
 			for i := range s.transfers {
-				s.transfers[i].tick(now)
+				s.transfers[i].tick(runtime.Now(), runtime.Uint64())
 			}
 			outage.look(ctx, s.client, true, s.shards...)
-		case <-ctx.Done():
+		case tasks.Cancelled:
 			return nil, gaveUp(ctx, last)
 		}
 	}
@@ -234,7 +237,7 @@ func (s *staging) send(number int) (err error) {
 		if t.inFlight++; from == t.next {
 			t.next = s.last.to
 		}
-		storeapi.Stage.Go(t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
+		send(storeapi.Stage, t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
 			in.put(stageAnswer{number, from, reply.GetIncarnation(), err}, err != nil)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -46,11 +47,11 @@ func TestACrowdedStoreIsSentEachPieceUntilItHasItAndNoMore(t *testing.T) {
 }
 
 func TestAStoreThatTakesNothingIsAskedEverLessOften(t *testing.T) {
-	waiting := transfer{store: &store{wire: &rpc.Client{}}}
+	waiting := transfer{store: &store{wire: wire{Client: &rpc.Client{}}}}
 	var pauses []int
 	for tick, asked := 1, 0; tick <= 95; tick++ {
 		waiting.failure = errors.New("the disk is full")
-		waiting.tick(time.Unix(1000, 0).Add(time.Duration(tick) * stageRetry))
+		waiting.tick(time.Unix(1000, 0).Add(time.Duration(tick)*stageRetry), rand.Uint64())
 		if waiting.failure == nil {
 			pauses = append(pauses, tick-asked)
 			asked = tick
