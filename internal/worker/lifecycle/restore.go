@@ -225,7 +225,8 @@ func (s *session) adopt(saved *pb.SavedRun) {
 // repairInherited gives the repair command whatever the snapshot's agent had yet to read, and this one has not.
 // No commit would be turned back for that, since the branch is past those changes.
 func (s *session) repairInherited() error {
-	if !s.start.stale || !s.repairsByCommand() || s.end != nil || s.effects != nil {
+	submitted := s.end != nil || s.effects != nil
+	if !s.start.stale || !s.repairsByCommand() || submitted {
 		return nil
 	}
 	undelivered := s.deliveries.again()
