@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
@@ -46,7 +47,7 @@ const (
 
 // serveQueue schedules this gateway's tenants until stop ends.
 func (g *gateway) serveQueue(stop context.Context) {
-	g.queue = queue.New(stop, queuePorts{g})
+	g.queue = queue.New(stop, tasks.Runtime{}, queuePorts{g})
 	queueCall.Handle(g.node.Server, func(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply, error) {
 		err := g.awaitConfig(call.ConfigEpoch)
 		var reply *pb.QueueReply

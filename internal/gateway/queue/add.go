@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -30,7 +29,7 @@ const (
 )
 
 func (t *scheduler) createCampaign(name string) *campaign {
-	status := &api.Campaign{Name: name, Tenant: t.tenant, CreatedUnixNs: time.Now().UnixNano()}
+	status := &api.Campaign{Name: name, Tenant: t.tenant, CreatedUnixNs: t.runtime.Now().UnixNano()}
 	return t.newCampaign(&pb.CampaignHeader{Status: status})
 }
 
@@ -73,7 +72,7 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 	changesLimit := request.Parallel != nil && *request.Parallel != c.Parallel()
 	t.mutex.Unlock()
 	if created || changesLimit || len(plan.Lines) > 0 {
-		if err := t.append(c, plan.Batches(request.Defaults, time.Now()), request.Parallel); err != nil {
+		if err := t.append(c, plan.Batches(request.Defaults, t.runtime.Now()), request.Parallel); err != nil {
 			return nil, err
 		}
 	}
@@ -275,7 +274,7 @@ func (t *scheduler) storeBatches(c *campaign, batches []schedule.Batch, runs int
 		mutations, size = append(mutations, index, specs), size+len(index.Value)+len(specs.Value)
 	}
 	t.mutex.Lock()
-	change := c.changes()
+	change := t.changes(c)
 	t.mutex.Unlock()
 	schedule.Extend(change.header, len(batches), runs)
 	if parallel != nil {
@@ -353,7 +352,7 @@ func (t *scheduler) addSingles(lines []schedule.Line) error {
 	if err != nil || len(plan.Lines) == 0 {
 		return errors.Unwrap(err)
 	}
-	return t.append(c, plan.Batches(nil, time.Now()), nil)
+	return t.append(c, plan.Batches(nil, t.runtime.Now()), nil)
 }
 
 // singlesCampaign returns the one that takes the next single runs. Their names sort in the order of their making.

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -103,10 +102,10 @@ func (s *Service) Restore(ctx context.Context, request *api.RestoreQueueRequest)
 		if known, _ := s.cluster.Tenant(tenant); known == nil {
 			return failure(connect.CodeInvalidArgument, "%.200q is not a key of any tenant's queue", value.GetKey())
 		}
-		values[key], values[tokenPrefix+tenant] = value.Value, []byte(rand.Text())
+		values[key], values[tokenPrefix+tenant] = value.Value, []byte(s.runtime.Text())
 	}
 	if request.Last {
-		values[rootKey], values[restoredKey] = []byte(rand.Text()), []byte(request.Id)
+		values[rootKey], values[restoredKey] = []byte(s.runtime.Text()), []byte(request.Id)
 	}
 	commit := &pb.Commit{Reads: []keys.Key{keys.Context(rootKey)}}
 	for _, key := range slices.Sorted(maps.Keys(values)) {

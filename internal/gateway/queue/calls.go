@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
@@ -57,16 +56,16 @@ func (t *scheduler) get(ctx context.Context, name string, wait bool, longest tim
 		t.mutex.Unlock()
 		return t.getDone(ctx, name)
 	}
-	defer t.mutex.Unlock()
 	if wait && !c.Done() {
 		if c.done == nil {
 			c.done = make(chan struct{})
 		}
 		done := c.done
 		t.mutex.Unlock()
-		await(ctx, done, longest)
+		t.runtime.ReceiveWithin(ctx, done, longest)
 		t.mutex.Lock()
 	}
+	defer t.mutex.Unlock()
 	return t.status(c), nil
 }
 
@@ -100,7 +99,7 @@ func (t *scheduler) statuses() (list []*api.Campaign) {
 
 func (t *scheduler) control(ctx context.Context, request *api.ControlCampaignRequest) (*api.Campaign, error) {
 	status, err := t.controlOnce(ctx, request)
-	for errors.Is(err, schedule.ErrEnding) && sleep.For(ctx, schedule.TickInterval) {
+	for errors.Is(err, schedule.ErrEnding) && t.runtime.Sleep(ctx, schedule.TickInterval) {
 		status, err = t.controlOnce(ctx, request)
 	}
 	switch {
@@ -162,7 +161,7 @@ func (t *scheduler) apply(ctx context.Context, c *campaign, request *api.Control
 		return err
 	}
 	c.frozen = true
-	change := c.changes()
+	change := t.changes(c)
 	t.mutex.Unlock()
 
 	if err := t.store(c, change, false, nil); err != nil {
@@ -254,7 +253,7 @@ func (t *scheduler) find(ctx context.Context, request *pb.FindQueued) ([]*api.Li
 		return nil, nil
 	}
 	if request.Wait {
-		await(ctx, t.watch(c, run), runWait)
+		t.runtime.ReceiveWithin(ctx, t.watch(c, run), runWait)
 		if !t.isPending(c, run) {
 			return nil, nil
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 // A gateway that was paused or cut off does not know that another has taken over its queues. So a scheduler reads its
@@ -31,7 +29,7 @@ func (t *scheduler) checkCurrent(ctx context.Context) error {
 
 // awaitRecentCheck returns true once the scheduler may start a run, or false if ctx or the scheduler ends first.
 func (t *scheduler) awaitRecentCheck(ctx context.Context) bool {
-	asked := time.Now() // so a slow check serves all who waited for it
+	asked := t.runtime.Now() // so a slow check serves all who waited for it
 	if t.lastCheck.acquire(ctx) != nil {
 		return false
 	}
@@ -40,12 +38,12 @@ func (t *scheduler) awaitRecentCheck(ctx context.Context) bool {
 		return true
 	}
 	for {
-		began := time.Now()
+		began := t.runtime.Now()
 		if t.checkCurrent(ctx) == nil {
 			t.lastCheck.began = began
 			return true
 		}
-		if !sleep.For(ctx, retryDelay) {
+		if !t.runtime.Sleep(ctx, retryDelay) {
 			return false
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -42,9 +43,9 @@ type listing struct {
 	hashes  []uint64
 }
 
-func newDirectory(storage Storage) *Directory {
+func newDirectory(runtime tasks.Runtime, storage Storage) *Directory {
 	return &Directory{
-		storage: storage, seed: maphash.MakeSeed(), syncing: newLock(), byPlace: map[Place]*listing{},
+		storage: storage, seed: maphash.MakeSeed(), syncing: newLock(runtime, 1), byPlace: map[Place]*listing{},
 		listings: map[uint32]*listing{}, byHash: map[uint64]uint32{}, others: map[uint64][]uint32{},
 	}
 }

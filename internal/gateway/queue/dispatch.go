@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -113,7 +112,7 @@ func (t *scheduler) launch(f *flight) {
 		t.stopWaiting(f, receipt != nil)
 		t.settle(f.campaign, f.run, receipt)
 		if refusal != nil && refusal.RetryAfterMs > 0 {
-			t.held, t.refusal, t.refusedAt = true, refusal, time.Now()
+			t.held, t.refusal, t.refusedAt = true, refusal, t.runtime.Now()
 			t.heldUntil = t.refusedAt.Add(min(time.Duration(refusal.RetryAfterMs)*time.Millisecond, longestHold))
 		}
 		t.dispatch()
@@ -169,7 +168,7 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 			return nil, nil
 		case ctx.Err() != nil && t.endingOf(c, f.run) != nil:
 		default:
-			sleep.For(t.ctx, retryDelay)
+			t.runtime.Sleep(t.ctx, retryDelay)
 		}
 	}
 	return nil, nil
@@ -207,7 +206,7 @@ func (t *scheduler) end(ctx context.Context, c *campaign, run schedule.Run, endi
 func (t *scheduler) endSurely(c *campaign, run schedule.Run, ending *api.Receipt) *api.Receipt {
 	for {
 		receipt, err := t.end(t.ctx, c, run, ending)
-		if err == nil || !t.isPending(c, run) || !sleep.For(t.ctx, retryDelay) {
+		if err == nil || !t.isPending(c, run) || !t.runtime.Sleep(t.ctx, retryDelay) {
 			return receipt
 		}
 	}
@@ -247,8 +246,8 @@ func (t *scheduler) settle(c *campaign, run schedule.Run, receipt *api.Receipt) 
 
 // keepTicking moves the windows while there are open campaigns.
 func (t *scheduler) keepTicking() {
-	for sleep.For(t.ctx, schedule.TickInterval) {
-		waiting, idle := t.tick(time.Now())
+	for t.runtime.Sleep(t.ctx, schedule.TickInterval) {
+		waiting, idle := t.tick(t.runtime.Now())
 		t.confirm(waiting)
 		if idle {
 			select {
@@ -297,13 +296,13 @@ func (t *scheduler) confirm(waiting []*flight) {
 
 // status is a campaign's, with why its runs wait. The caller holds the mutex.
 func (t *scheduler) status(c *campaign) *api.Campaign {
-	c.Sample(time.Now())
+	c.Sample(t.runtime.Now())
 	status := c.Status()
 	switch tenant, _ := t.cluster.Tenant(t.tenant); {
 	case status.State != api.CampaignRunning || status.Queued == 0:
 	case tenant.GetPaused():
 		status.Note = fmt.Sprintf("tenant %s is paused", t.tenant)
-	case time.Since(t.refusedAt) < noteLasts:
+	case t.runtime.Since(t.refusedAt) < noteLasts:
 		status.Note = t.refusal.Detail
 	}
 	return status

@@ -18,7 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -89,6 +89,7 @@ type Service struct {
 	*Directory
 	ctx     context.Context
 	cluster Cluster
+	runtime tasks.Runtime
 	crew    interface{ Go(func()) }
 	large   lock
 	changed chan struct{}
@@ -98,11 +99,15 @@ type Service struct {
 }
 
 // New returns a service that schedules nothing until Serve is called, or after ctx has ended.
-func New(ctx context.Context, cluster Cluster) *Service {
-	return &Service{
-		Directory: newDirectory(cluster), ctx: ctx, cluster: cluster, schedulers: map[string]*scheduler{},
-		crew: new(workpool.Crew), large: make(lock, largeJobs), changed: make(chan struct{}, 1),
+func New(ctx context.Context, runtime tasks.Runtime, cluster Cluster) *Service {
+	s := &Service{
+		Directory: newDirectory(runtime, cluster), ctx: ctx, cluster: cluster, schedulers: map[string]*scheduler{},
+		runtime: runtime, crew: runtime, large: newLock(runtime, largeJobs), changed: make(chan struct{}, 1),
 	}
+	if runtime.Simulator == nil {
+		s.crew = new(workpool.Crew)
+	}
+	return s
 }
 
 // Changed says that the configuration may have changed.
@@ -126,14 +131,10 @@ func (s *Service) Announced(ctx context.Context, place Place) error {
 func (s *Service) Serve() {
 	for s.ctx.Err() == nil {
 		if err := s.reconcile(); err != nil {
-			sleep.For(s.ctx, retryDelay)
+			s.runtime.Sleep(s.ctx, retryDelay)
 			continue
 		}
-		select {
-		case <-s.changed:
-		case <-time.After(pollInterval):
-		case <-s.ctx.Done():
-		}
+		s.runtime.ReceiveWithin(s.ctx, s.changed, pollInterval)
 	}
 }
 
@@ -169,16 +170,16 @@ func (s *Service) scheduler(tenant string) *scheduler {
 	}
 	t := newScheduler(s, tenant)
 	s.schedulers[tenant] = t
-	go func() {
+	s.runtime.Go(func() {
 		t.serve()
 		s.mutex.Lock()
 		if s.schedulers[tenant] == t {
 			delete(s.schedulers, tenant)
 		}
 		s.mutex.Unlock()
-		sleep.For(s.ctx, retryDelay)
+		s.runtime.Sleep(s.ctx, retryDelay)
 		s.Changed()
-	}()
+	})
 	return t
 }
 
@@ -188,12 +189,9 @@ func (s *Service) Call(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply,
 	if t == nil {
 		return nil, errMoved
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := s.runtime.WithBoth(ctx, t.ctx)
 	defer cancel()
-	defer context.AfterFunc(t.ctx, cancel)()
-	select {
-	case <-t.loaded:
-	case <-ctx.Done():
+	if !s.runtime.Receive(ctx, t.loaded) {
 		return nil, errMoved
 	}
 	if call.GetAdd() == nil { // the write of a single run is its own check

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -31,12 +32,12 @@ func (t *scheduler) write(charged bool, mutations []*pb.Mutation) error {
 // publish lets every gateway find the runs that were added to a campaign.
 func (t *scheduler) publish(place Place) {
 	announced := make(chan struct{})
-	go func() {
+	t.runtime.Go(func() {
 		defer close(announced)
 		t.cluster.Announce(t.ctx, place)
-	}()
+	})
 	_ = t.SyncOne(t.ctx, place) // whoever needs more than a hint calls Sync
-	<-announced
+	t.runtime.Receive(t.ctx, announced)
 }
 
 // A change is a campaign's state, on its way to the stores.
@@ -46,8 +47,8 @@ type change struct {
 }
 
 // changes must be followed by store, under the campaign's editLock. The caller holds the mutex.
-func (c *campaign) changes() change {
-	c.Sample(time.Now())
+func (t *scheduler) changes(c *campaign) change {
+	c.Sample(t.runtime.Now())
 	header, outcomes := c.Changes()
 	return change{header, outcomes}
 }
@@ -75,7 +76,7 @@ func (t *scheduler) store(c *campaign, change change, adds bool, mutations []*pb
 		mutations = append(mutations, remove(c.place.doneKey()))
 	}
 	if adds || reopens || done {
-		mutations = append(mutations, changeRoot())
+		mutations = append(mutations, t.changeRoot())
 	}
 	err := t.write(adds, mutations)
 	t.mutex.Lock()
@@ -104,7 +105,7 @@ func (t *scheduler) erase(ctx context.Context, place Place) error {
 	if err != nil {
 		return err
 	}
-	mutations := []*pb.Mutation{remove(place.openKey()), remove(place.doneKey()), changeRoot()}
+	mutations := []*pb.Mutation{remove(place.openKey()), remove(place.doneKey()), t.changeRoot()}
 	for _, entry := range entries {
 		mutations = append(mutations, remove(entry.Name))
 	}
@@ -121,15 +122,15 @@ func (t *scheduler) erase(ctx context.Context, place Place) error {
 
 // keepSaving saves campaigns as they end, and all of them now and then.
 func (t *scheduler) keepSaving() {
-	ticker := time.NewTicker(saveInterval)
-	defer ticker.Stop()
+	timer := t.runtime.NewTimer(saveInterval)
+	defer timer.Stop()
 	for {
 		all := false
-		select {
-		case <-ticker.C:
+		switch t.runtime.Wait(t.ctx, &timer, t.saveWanted, nil) {
+		case tasks.TimedOut:
+			timer.Reset(saveInterval)
 			all = true
-		case <-t.saveWanted:
-		case <-t.ctx.Done():
+		case tasks.Cancelled:
 			return
 		}
 		t.mutex.Lock()
@@ -160,7 +161,7 @@ func (t *scheduler) save(c *campaign) {
 		t.mutex.Unlock()
 		_ = t.erase(t.ctx, c.place)
 	default:
-		change := c.changes()
+		change := t.changes(c)
 		t.mutex.Unlock()
 		_ = t.store(c, change, false, nil)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/cache"
@@ -59,16 +58,16 @@ func newScheduler(s *Service, tenant string) *scheduler {
 	t := &scheduler{
 		Service:      s,
 		tenant:       tenant,
-		writer:       newWriter(s.cluster, tenant),
+		writer:       newWriter(s.runtime, s.cluster, tenant),
 		loaded:       make(chan struct{}),
-		lastCheck:    lastCheck{lock: newLock()},
+		lastCheck:    lastCheck{lock: newLock(s.runtime, 1)},
 		editing:      map[string]*editLock{},
 		specs:        cache.New[specsKey, *specsRead](specCacheBytes),
 		tickWanted:   make(chan struct{}, 1),
 		saveWanted:   make(chan struct{}, 1),
 		verifyWanted: make(chan struct{}, 1),
 	}
-	t.ownLarge, t.waiting = newLock(), map[*flight]struct{}{}
+	t.ownLarge, t.waiting = newLock(s.runtime, 1), map[*flight]struct{}{}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
 	return t
 }
@@ -94,18 +93,13 @@ func (t *scheduler) serve() {
 		return
 	}
 	close(t.loaded)
-	go t.keepTicking()
-	go t.keepSaving()
+	t.runtime.Go(t.keepTicking)
+	t.runtime.Go(t.keepSaving)
 	if t.finishScans(scans) != nil {
 		return
 	}
-	for {
-		select {
-		case <-t.verifyWanted:
-			_ = t.checkCurrent(t.ctx) // it stops the scheduler if it must
-		case <-t.ctx.Done():
-			return
-		}
+	for t.runtime.Receive(t.ctx, t.verifyWanted) {
+		_ = t.checkCurrent(t.ctx) // it stops the scheduler if it must
 	}
 }
 
@@ -146,7 +140,7 @@ func (t *scheduler) edit(ctx context.Context, name string) (release func(), err 
 	t.mutex.Lock()
 	l := t.editing[name]
 	if l == nil {
-		l = &editLock{lock: newLock()}
+		l = &editLock{lock: newLock(t.runtime, 1)}
 		t.editing[name] = l
 	}
 	l.users++
@@ -231,7 +225,7 @@ type specsKey struct {
 }
 
 type specsRead struct {
-	once  sync.Once
+	done  chan struct{}
 	specs pb.QueueSpecs
 	err   error
 }
@@ -241,28 +235,18 @@ func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
 	t.mutex.Lock()
 	key := specsKey{c.Name(), c.Created(), run.Batch}
 	read, _ := t.specs.Get(key)
-	if read == nil {
-		read = &specsRead{}
+	first := read == nil
+	if first {
+		read = &specsRead{done: make(chan struct{})}
 		t.specs.Put(key, read, 0)
 	}
 	t.mutex.Unlock()
-	read.once.Do(func() {
-		var entries []*pb.Entry
-		if entries, read.err = getNewest(
-			t.ctx,
-			t.cluster,
-			t.tenant,
-			c.place.batchKey(run.Batch, specsPart),
-		); read.err == nil {
-			read.err = decode(entries[0], &read.specs)
-		}
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		const overhead = 1 << 10
-		if t.specs.Put(key, read, int64(read.specs.SizeVT()+overhead)); read.err != nil {
-			t.specs.Put(key, nil, overhead)
-		}
-	})
+	if first {
+		t.readSpecs(c.place, key, read)
+	}
+	if !t.runtime.Receive(t.ctx, read.done) {
+		return nil, errMoved
+	}
 	if read.err != nil {
 		return nil, read.err
 	}
@@ -274,11 +258,19 @@ func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
 	return spec, nil
 }
 
-// await waits for a channel to close, but only for a while.
-func await(ctx context.Context, closed <-chan struct{}, longest time.Duration) {
-	select {
-	case <-closed:
-	case <-time.After(longest):
-	case <-ctx.Done():
+func (t *scheduler) readSpecs(place Place, key specsKey, read *specsRead) {
+	const overhead = 1 << 10
+	entries, err := getNewest(t.ctx, t.cluster, t.tenant, place.batchKey(key.batch, specsPart))
+	if err == nil {
+		err = decode(entries[0], &read.specs)
+	}
+	read.err = err
+	close(read.done)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err != nil {
+		t.specs.Put(key, nil, overhead)
+	} else {
+		t.specs.Put(key, read, int64(read.specs.SizeVT()+overhead))
 	}
 }

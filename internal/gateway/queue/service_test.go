@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -32,7 +33,7 @@ type fakeCluster struct {
 
 func newFakeCluster() *fakeCluster {
 	return &fakeCluster{
-		release: make(chan struct{}), committing: newLock(),
+		release: make(chan struct{}), committing: newLock(tasks.Runtime{}, 1),
 		values: map[string][]byte{}, receipts: map[string]*api.Receipt{},
 	}
 }
@@ -160,7 +161,7 @@ func controlCall(name string, action api.ControlCampaignRequest_Action) *pb.Queu
 }
 
 func newService(ctx context.Context, cluster Cluster) *Service {
-	s := New(ctx, cluster)
+	s := New(ctx, tasks.Runtime{}, cluster)
 	s.crew = new(sync.WaitGroup) // which keeps no idle goroutines
 	return s
 }

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/klauspost/compress/s2"
 
-	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -74,7 +73,7 @@ func putToken(key, token string) *pb.Mutation {
 }
 
 // changeRoot goes with any write that changes the ids in open campaigns. Until then no Directory lists those again.
-func changeRoot() *pb.Mutation { return putToken(rootKey, rand.Text()) }
+func (s *Service) changeRoot() *pb.Mutation { return putToken(rootKey, s.runtime.Text()) }
 
 func remove(key string) *pb.Mutation { return &pb.Mutation{Op: pb.Mutation_DELETE_CONTEXT, Key: key} }
 
@@ -157,6 +156,7 @@ var (
 
 // A writer makes one tenant's writes in turn. Each lands only if the one before it was this writer's.
 type writer struct {
+	runtime tasks.Runtime
 	storage Storage
 	tenant  string
 	// id begins each token that it writes, and inherited is the one that it found. Neither changes once it is in use.
@@ -166,8 +166,8 @@ type writer struct {
 	token string
 }
 
-func newWriter(storage Storage, tenant string) *writer {
-	return &writer{storage: storage, tenant: tenant, id: rand.Text(), turn: newLock()}
+func newWriter(runtime tasks.Runtime, storage Storage, tenant string) *writer {
+	return &writer{runtime: runtime, storage: storage, tenant: tenant, id: runtime.Text(), turn: newLock(runtime, 1)}
 }
 
 // takeOver makes it the successor of whichever writer was the last, as of a version.
@@ -203,7 +203,7 @@ func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutati
 		return err
 	}
 	defer w.turn.release()
-	next, tokenKey := w.id+rand.Text(), tokenPrefix+w.tenant
+	next, tokenKey := w.id+w.runtime.Text(), tokenPrefix+w.tenant
 	mutations = append(mutations, putToken(tokenKey, next))
 	prepare := func(fork uint64) (*pb.Commit, error) {
 		token, err := w.readToken(ctx, fork)
@@ -226,24 +226,21 @@ func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutati
 			return nil
 		case refused && first, errors.Is(err, errSuperseded), connect.CodeOf(err) == connect.CodeInvalidArgument:
 			return err
-		case !sleep.For(ctx, retryDelay):
+		case !w.runtime.Sleep(ctx, retryDelay):
 			return ctx.Err()
 		}
 	}
 }
 
-// A lock is a mutex whose wait can be given up. Make it with newLock.
-type lock chan struct{}
-
-func newLock() lock { return make(lock, 1) }
-
-func (l lock) acquire(ctx context.Context) error {
-	select {
-	case l <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+// A lock is a semaphore whose wait can be given up.
+type lock struct {
+	runtime tasks.Runtime
+	held    chan struct{}
 }
 
-func (l lock) release() { <-l }
+func newLock(runtime tasks.Runtime, holders int) lock {
+	return lock{runtime, make(chan struct{}, holders)}
+}
+
+func (l lock) acquire(ctx context.Context) error { return l.runtime.Acquire(ctx, l.held) }
+func (l lock) release()                          { <-l.held }

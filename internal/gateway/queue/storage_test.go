@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -58,7 +59,7 @@ func (s *fakeStorage) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit,
 
 func TestAWriteLandsOnceAndOnlyAfterItsWritersOwn(t *testing.T) {
 	storage, errLost := newFakeStorage(), errors.New("lost")
-	first := newWriter(storage, "red")
+	first := newWriter(tasks.Runtime{}, storage, "red")
 	write := func(w *writer, wantErr error, wantHead uint64) {
 		t.Helper()
 		if err := w.write(t.Context(), false, nil); !errors.Is(err, wantErr) || storage.head() != wantHead {
@@ -82,7 +83,7 @@ func TestAWriteLandsOnceAndOnlyAfterItsWritersOwn(t *testing.T) {
 		t.Fatal("a late copy landed")
 	}
 
-	second := newWriter(storage, "red")
+	second := newWriter(tasks.Runtime{}, storage, "red")
 	if err := second.takeOver(t.Context(), storage.head()); err != nil {
 		t.Fatal(err)
 	}
