@@ -321,7 +321,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A check passed after its tool was killed for memory](check-passes-after-a-kill.md) | workers | fixed |
 | [The Python package sent null fields that older gateways refuse](python-sends-null-fields.md) | upgrades | fixed |
 | [Git's work did not outlast snapshots and moves](git-lost-in-snapshots.md) | snapshots | fixed |
-| [repair-ignores-a-snapshots-debts](repair-ignores-a-snapshots-debts.md) | `--repair` was not run for a snapshot that was taken in the middle of a repair |
+| [`--repair` was not run for a snapshot that was taken in the middle of a repair](repair-ignores-a-snapshots-debts.md) | snapshots | fixed |
 | [One odd file in /tmp cost a moved branch its $HOME](move-loses-home.md) | snapshots | fixed |
 | [A follower skipped output after a move](follower-skips-after-move.md) | snapshots | fixed |
 | [A run from a stale snapshot died when that was collected](snapshot-collected-under-a-run.md) | snapshots | fixed |

@@ -5,11 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func followingCache() *pathCache {
-	cache := newPathCache(1 << 20)
+	cache := newPathCache(tasks.Runtime{}, 1<<20)
 	cache.recent = new([1 << 17]uint64)
 	return cache
 }
