@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
@@ -52,7 +51,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	server.Receiving = m.run.admission.Receiving
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
-		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(goruntime.Socket(connection)) },
+		Branch: c.Mount, Socket: func(connection io.ReadWriteCloser) { server.Serve(connection) },
 		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
 		Limits: c.Limits,
 	}

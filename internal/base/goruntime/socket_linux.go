@@ -11,6 +11,9 @@ import (
 	"unsafe"
 )
 
+// HidesCalls says whether this build may hide reads and writes from Go.
+const HidesCalls = true
+
 // Socket returns a TCP or Unix connection whose reads and writes are hidden from Go's scheduler. Others are left as they are.
 //
 // Go treats each system call as one that might block, and wakes a monitor thread, which then looks every 20 µs for

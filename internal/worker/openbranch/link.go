@@ -5,13 +5,13 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/poller"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
@@ -27,7 +27,7 @@ type Run = func(context.Context, *sandbox.Command) (sandbox.Result, error)
 type link struct {
 	open *lifecycle.Open
 	log  [2]io.Writer // the run's standard output and error
-	conn *net.UnixConn
+	conn *poller.Conn
 	// stop ends the sandbox.
 	stop func()
 	// ctx ends when the supervisor does.
@@ -44,13 +44,13 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 		defer stop()
 		var linked, closed atomic.Bool
 		typedCalls := command.Socket
-		command.Socket = func(conn net.Conn) {
+		command.Socket = func(conn io.ReadWriteCloser) {
 			// Nothing else runs in the sandbox until the supervisor has connected.
 			if linked.Swap(true) {
 				typedCalls(conn)
 				return
 			}
-			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*net.UnixConn), stop: stop}
+			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*poller.Conn), stop: stop}
 			closed.Store(b.serve(ctx, l))
 		}
 		result, err := run(ctx, command)

@@ -28,8 +28,8 @@ type Command struct {
 	// Branch is mounted at /workspace. If it is nil, /workspace is an empty read-only folder.
 	Branch *branch.Branch
 	// Socket serves one connection to $BRANCHYARD_SOCKET, on a goroutine of its own. The sandbox bounds
-	// the connections, closes them when the program ends, and waits for every call to return.
-	Socket func(net.Conn)
+	// the connections, closes them when the program ends, and waits for every call to return. Each is a *poller.Conn.
+	Socket func(io.ReadWriteCloser)
 	// Proxy serves one connection to $HTTPS_PROXY in the same way. If it is nil, there is no proxy.
 	Proxy func(context.Context, net.Conn)
 

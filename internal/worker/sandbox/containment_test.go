@@ -357,7 +357,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	var open, most int
 	full := make(chan struct{})
 	command := shell("branchyard hold " + strconv.Itoa(maxConnections+20))
-	command.Socket = func(conn net.Conn) {
+	command.Socket = func(conn io.ReadWriteCloser) {
 		mu.Lock()
 		if open++; open > most {
 			if most = open; most == maxConnections {

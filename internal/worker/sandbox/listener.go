@@ -3,14 +3,14 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/poller"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -21,61 +21,92 @@ const maxConnections = 64
 const acceptPause = 50 * time.Millisecond
 
 // A listeningSocket is one that init bound inside the sandbox. It lasts as long as the scratch space.
-type listeningSocket interface {
-	net.Listener
-	syscall.Conn
-	SetDeadline(time.Time) error
+type listeningSocket struct {
+	poller.Source
+	// mutex is held while connections are accepted.
+	mutex sync.Mutex
+	// listener is nil between commands.
+	listener *listener
 }
 
 // openListeningSocket takes over a descriptor.
-func openListeningSocket(fd int) (listeningSocket, error) {
-	file := os.NewFile(uintptr(fd), "listener")
-	defer file.Close()
-	socket, err := net.FileListener(file)
-	if err != nil {
-		return nil, err
-	}
-	return socket.(listeningSocket), nil
+func openListeningSocket(fd int) (*listeningSocket, error) {
+	_ = syscall.SetNonblock(fd, true) // fails only for a bad descriptor
+	s := &listeningSocket{}
+	return s, s.Watch(fd, s.acceptQueued)
 }
+
+func (s *listeningSocket) acceptQueued() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for l := s.listener; l != nil && l.ctx.Err() == nil; {
+		switch fd, err := s.Accept(); {
+		case err == nil:
+			l.serve(fd)
+		case errors.Is(err, syscall.EAGAIN):
+			return
+		default:
+			sleep.For(l.ctx, acceptPause)
+		}
+	}
+}
+
+func (s *listeningSocket) setListener(l *listener) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.listener = l
+}
+
+// dropQueued readies a socket for another command. It drops the connections that are still queued, with their calls.
+func (s *listeningSocket) dropQueued() error {
+	for {
+		switch fd, err := s.Accept(); {
+		case err == nil:
+			confine.CloseAll(fd)
+		case errors.Is(err, syscall.EAGAIN):
+			return nil
+		default:
+			return err
+		}
+	}
+}
+
+// A connectionHandler takes over a connection's descriptor, and serves it until it ends or ctx does.
+type connectionHandler func(ctx context.Context, fd int)
+
+var connectionServers workpool.Crew
 
 // listener serves a socket for one command.
 type listener struct {
-	socket  listeningSocket
+	socket  *listeningSocket
 	sandbox *sandbox
+	handle  connectionHandler
+	places  chan struct{}
 	// budgeted is set while a connection has the place that every sandbox is sure of.
 	budgeted atomic.Bool
+	ctx      context.Context
 	cancel   context.CancelFunc
 	serving  sync.WaitGroup
 }
 
-func (s *sandbox) startListener(ctx context.Context, socket listeningSocket, handle func(context.Context, net.Conn)) *listener {
-	l := &listener{socket: socket, sandbox: s}
-	ctx, l.cancel = context.WithCancel(ctx)
-	l.serving.Go(func() { l.accept(ctx, handle) })
+func (s *sandbox) startListener(ctx context.Context, socket *listeningSocket, handle connectionHandler) *listener {
+	l := &listener{socket: socket, sandbox: s, handle: handle, places: make(chan struct{}, maxConnections)}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	socket.setListener(l)
 	return l
 }
 
-func (l *listener) accept(ctx context.Context, handle func(context.Context, net.Conn)) {
-	places := make(chan struct{}, maxConnections)
-	for {
-		conn, err := l.socket.Accept()
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return
-		}
-		if err != nil {
-			time.Sleep(acceptPause)
-			continue
-		}
-		places <- struct{}{}
-		release := l.awaitFiles(ctx)
-		l.serving.Go(func() {
-			defer func() { <-places }()
-			defer release()
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			handle(ctx, conn)
-		})
-	}
+// serve returns once a connection has its turn.
+func (l *listener) serve(fd int) {
+	l.places <- struct{}{}
+	release := l.awaitFiles(l.ctx)
+	l.serving.Add(1)
+	connectionServers.Go(func() {
+		defer l.serving.Done()
+		defer func() { <-l.places }()
+		defer release()
+		l.handle(l.ctx, fd)
+	})
 }
 
 // awaitFiles waits until the worker has descriptors for a connection, or the command is over.
@@ -97,27 +128,6 @@ func (l *listener) awaitFiles(ctx context.Context) (release func()) {
 // stop closes every connection and waits for its handler.
 func (l *listener) stop() {
 	l.cancel()
-	_ = l.socket.SetDeadline(time.Unix(1, 0)) // it fails only once the socket is closed
+	l.socket.setListener(nil)
 	l.serving.Wait()
-}
-
-// makeReady readies a socket for another command. It drops the connections that are still queued, with their calls.
-func makeReady(socket listeningSocket) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var queued error
-	err = raw.Control(func(fd uintptr) {
-		for queued == nil {
-			var conn int
-			if conn, _, queued = syscall.Accept4(int(fd), syscall.SOCK_CLOEXEC); queued == nil {
-				confine.CloseAll(conn)
-			}
-		}
-	})
-	if errors.Is(queued, syscall.EAGAIN) {
-		queued = nil
-	}
-	return errors.Join(err, queued, socket.SetDeadline(time.Time{}))
 }

@@ -2,49 +2,56 @@ package sandbox
 
 import (
 	"io"
-	"os"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/branchyard/branchyard/internal/base/poller"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // An output copies a pipe to a writer.
 type output struct {
-	pipe syscall.RawConn
+	pipe poller.Source
+	// ended, unless nil, is called once no process can write any more, and perhaps again.
+	ended func()
+	// drained counts the bytes that drain has copied.
+	drained int
 
 	// mutex is held from each read to its write, so that whoever takes it finds every byte in the pipe or passed on.
-	mutex  sync.Mutex
-	to     io.Writer // nil discards
-	buffer []byte
+	mutex sync.Mutex
+	to    io.Writer // nil discards
 }
 
-// The buffer starts small, since most agents say little.
-const smallestBuffer, largestBuffer = 1 << 10, 64 << 10
+// The buffers are shared, since most agents say little.
+var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
 
-func newOutput(pipe *os.File, to io.Writer) *output {
-	raw, _ := pipe.SyscallConn() // fails only for a nil file
-	return &output{pipe: raw, to: to, buffer: make([]byte, smallestBuffer)}
-}
+type outputBuffer [64 << 10]byte
 
 // floodRest follows each read once a pipe has carried more than a run keeps. The worker's time has no tenant's weight.
 const floodRest = 2 * time.Millisecond
 
-// drain copies until the pipe ends or is closed.
+// start takes over the pipe, which must not block.
+func (o *output) start(pipe int) error {
+	o.pipe.HandlesEnd = o.ended != nil
+	return o.pipe.Watch(pipe, o.drain)
+}
+
+// drain copies until the pipe is empty.
 func (o *output) drain() {
-	count, total := 0, 0
-	read := func(fd uintptr) bool {
+	for {
 		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		var err error
-		count, err = o.copyOnce(fd)
-		return err != syscall.EAGAIN //nolint:errorlint // it comes straight from the system call
-	}
-	for o.pipe.Read(read) == nil && count > 0 {
-		if total += count; total > limits.OutputSize {
+		count := o.copyOnce()
+		o.mutex.Unlock()
+		if count == 0 && o.ended != nil {
+			o.ended()
+		}
+		if count <= 0 {
+			return
+		}
+		if o.drained += count; o.drained > limits.OutputSize {
 			time.Sleep(floodRest)
 		}
 	}
@@ -52,25 +59,32 @@ func (o *output) drain() {
 
 // catchUp passes on what the pipe holds now, without waiting for more.
 func (o *output) catchUp() {
-	_ = o.pipe.Control(func(fd uintptr) { // a closed pipe has been drained
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		left, _ := unix.IoctlGetInt(int(fd), unix.TIOCINQ) // any pipe can say
-		for count := 1; left > 0 && count > 0; left -= count {
-			count, _ = o.copyOnce(fd)
-		}
-	})
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var left int
+	o.pipe.Use(func(fd int) { left, _ = unix.IoctlGetInt(fd, unix.TIOCINQ) }) // any pipe can say
+	for count := 1; left > 0 && count > 0; left -= count {
+		count = o.copyOnce()
+	}
 }
 
-func (o *output) copyOnce(fd uintptr) (int, error) {
-	count, err := syscall.Read(int(fd), o.buffer)
+// copyOnce returns 0 if the pipe has ended or is closed, and less if it is only empty.
+func (o *output) copyOnce() (count int) {
+	buffer := outputBuffers.Get().(*outputBuffer)
+	defer outputBuffers.Put(buffer)
+	o.pipe.Use(func(fd int) { count, _ = syscall.Read(fd, buffer[:]) }) // the only error is EAGAIN
 	if count > 0 && o.to != nil {
-		if _, err := o.to.Write(o.buffer[:count]); err != nil {
+		if _, err := o.to.Write(buffer[:count]); err != nil {
 			o.to = nil
 		}
 	}
-	if count == len(o.buffer) && count < largestBuffer {
-		o.buffer = make([]byte, 4*count)
+	return count
+}
+
+// close waits for the writer to return.
+func (o *output) close() {
+	o.pipe.Close()
+	if o.ended != nil {
+		o.ended()
 	}
-	return count, err
 }

@@ -3,18 +3,23 @@ package sandbox
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 )
 
 func TestCatchingUpTakesAllThatThePipeHoldsAndDoesNotWait(t *testing.T) {
-	reader, writer, err := os.Pipe()
-	if err != nil {
+	var ends [2]int
+	if err := syscall.Pipe2(ends[:], syscall.O_NONBLOCK|syscall.O_CLOEXEC); err != nil {
 		t.Fatal(err)
 	}
-	defer reader.Close()
+	writer := os.NewFile(uintptr(ends[1]), "pipe")
 	defer writer.Close()
 	var got strings.Builder
-	output, want := newOutput(reader, &got), strings.Repeat("x", 4000)
+	output, want := &output{to: &got}, strings.Repeat("x", 4000)
+	if err := output.pipe.Watch(ends[0], func() {}); err != nil { // so only catchUp copies
+		t.Fatal(err)
+	}
+	defer output.close()
 	if _, err := writer.WriteString(want); err != nil {
 		t.Fatal(err)
 	}

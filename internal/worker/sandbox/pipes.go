@@ -3,10 +3,10 @@ package sandbox
 import (
 	"errors"
 	"io"
-	"net"
 	"os"
-	"syscall"
+	"sync"
 
+	"github.com/branchyard/branchyard/internal/base/poller"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -15,6 +15,7 @@ type Pipes struct {
 	// Input is nil unless it was asked for.
 	Input *os.File
 	streams
+	writable sync.WaitGroup
 }
 
 // OpenPipes returns pipes whose output goes to the writers. The caller must call Send, and then Close.
@@ -29,7 +30,7 @@ func OpenPipes(withInput bool, stdout, stderr io.Writer) (*Pipes, error) {
 		p.Input = os.NewFile(uintptr(fd), "pipe")
 		p.local = append(p.local, p.Input)
 	}
-	if err := errors.Join(p.addOutput(stdout), p.addOutput(stderr)); err != nil {
+	if err := errors.Join(p.addAwaitedOutput(stdout), p.addAwaitedOutput(stderr)); err != nil {
 		confine.CloseAll(p.remote...)
 		p.close()
 		return nil, err
@@ -37,13 +38,15 @@ func OpenPipes(withInput bool, stdout, stderr io.Writer) (*Pipes, error) {
 	return p, nil
 }
 
+func (p *Pipes) addAwaitedOutput(to io.Writer) error {
+	p.writable.Add(1)
+	return p.addOutput(&output{to: to, ended: sync.OnceFunc(p.writable.Done)})
+}
+
 // Send writes a message to a connection from the sandbox, and hands over the program's ends with its first byte.
-func (p *Pipes) Send(to *net.UnixConn, message []byte) error {
+func (p *Pipes) Send(to *poller.Conn, message []byte) error {
 	defer confine.CloseAll(p.remote...)
-	sent, _, err := to.WriteMsgUnix(message, syscall.UnixRights(p.remote...), nil)
-	if err == nil && sent < len(message) {
-		_, err = to.Write(message[sent:])
-	}
+	_, err := to.WriteWithRights(message, p.remote...)
 	return err
 }
 
@@ -51,7 +54,7 @@ func (p *Pipes) Send(to *net.UnixConn, message []byte) error {
 func (p *Pipes) CatchUp() { p.catchUp() }
 
 // Wait returns once no process can write any more.
-func (p *Pipes) Wait() { p.copying.Wait() }
+func (p *Pipes) Wait() { p.writable.Wait() }
 
 // Close closes the worker's ends. It waits for the writers to return.
 func (p *Pipes) Close() { p.close() }

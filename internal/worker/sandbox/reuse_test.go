@@ -84,7 +84,7 @@ func TestASandboxWithIPCObjectsIsNotKept(t *testing.T) {
 func TestQueuedConnectionsDoNotReachTheNextCommand(t *testing.T) {
 	runner := newRunner(t, Options{})
 	first := shell(fmt.Sprint("branchyard hold ", maxConnections+20))
-	first.Socket = func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }
+	first.Socket = func(conn io.ReadWriteCloser) { _, _ = io.Copy(io.Discard, conn) }
 	background(t, runner, first)()
 	before := scratchID(t, runner)
 	// The first command's server may have taken them all as it stopped.
@@ -98,7 +98,7 @@ func TestQueuedConnectionsDoNotReachTheNextCommand(t *testing.T) {
 	}
 	var served atomic.Int32
 	second := shell("branchyard hold 1")
-	second.Socket = func(net.Conn) { served.Add(1) }
+	second.Socket = func(io.ReadWriteCloser) { served.Add(1) }
 	expect(t, runner, second, "holding")
 	if served.Load() != 1 || scratchID(t, runner) != before {
 		t.Errorf("the next command in the sandbox was served %d connections, and made one", served.Load())

@@ -87,6 +87,7 @@ func (s *sandbox) await(ctx context.Context) (result Result, err error) {
 	})
 	var listener []int
 	if s.exited, listener, err = s.control.Receive(0); len(listener) > 0 {
+		s.hasHeldCalls.Store(true)
 		if s.heldCalls, err = paceAllocations(listener[0], s.pace, &s.allocated); err == nil {
 			s.exited, _, err = s.control.Receive(0)
 		}

@@ -79,7 +79,7 @@ func TestKillEndsEveryProcess(t *testing.T) {
 
 func TestSocketReachesTheWorker(t *testing.T) {
 	command := shell(`branchyard dial unix "$` + agent.SocketVariable + `"`)
-	command.Socket = func(conn net.Conn) { _, _ = io.WriteString(conn, "hello") }
+	command.Socket = func(conn io.ReadWriteCloser) { _, _ = io.WriteString(conn, "hello") }
 	expect(t, newRunner(t, Options{}), command, "hello")
 }
 

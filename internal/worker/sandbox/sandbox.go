@@ -51,10 +51,12 @@ type sandbox struct {
 	arguments arguments
 	// heldCalls is nil until a program has called fallocate or sendmsg.
 	heldCalls *os.File
-	pace      *allocationPace
-	allocated atomic.Int64
+	// hasHeldCalls is set before the first of those calls goes on.
+	hasHeldCalls atomic.Bool
+	pace         *allocationPace
+	allocated    atomic.Int64
 	// sockets are in the order of the Ready message.
-	sockets   []listeningSocket
+	sockets   []*listeningSocket
 	createdAt time.Time
 	// cache is the folder that it has mounted, and cpuBefore what its group had used when the command began.
 	cache     os.FileInfo
@@ -218,7 +220,7 @@ func (s *sandbox) clean() (err error) {
 	}
 	if !s.exited.UsedScratch {
 		for _, socket := range s.sockets {
-			err = errors.Join(err, makeReady(socket))
+			err = errors.Join(err, socket.dropQueued())
 		}
 		return err
 	}
@@ -230,7 +232,7 @@ func (s *sandbox) clean() (err error) {
 }
 
 func (s *sandbox) mayHaveSentDescriptors() bool {
-	return s.heldCalls != nil || !s.setup.HoldAllocations
+	return s.hasHeldCalls.Load() || !s.setup.HoldAllocations
 }
 
 func (s *sandbox) awaitReady() error {

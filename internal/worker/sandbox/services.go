@@ -3,7 +3,9 @@ package sandbox
 import (
 	"context"
 	"net"
+	"os"
 
+	"github.com/branchyard/branchyard/internal/base/poller"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
 )
 
@@ -15,13 +17,9 @@ type services struct {
 
 // serve starts the services, which the caller must stop.
 func (s *sandbox) serve(ctx context.Context, command *Command) *services {
-	handlers := []func(context.Context, net.Conn){func(_ context.Context, conn net.Conn) {
-		if command.Socket != nil {
-			command.Socket(conn)
-		}
-	}}
+	handlers := []connectionHandler{func(ctx context.Context, fd int) { s.serveSocket(ctx, fd, command) }}
 	if s.shape.proxy {
-		handlers = append(handlers, command.Proxy)
+		handlers = append(handlers, func(ctx context.Context, fd int) { serveProxy(ctx, fd, command) })
 	}
 	running := &services{}
 	for i, handle := range handlers {
@@ -31,6 +29,30 @@ func (s *sandbox) serve(ctx context.Context, command *Command) *services {
 		running.mount = s.device.Serve(command.Branch)
 	}
 	return running
+}
+
+func (s *sandbox) serveSocket(ctx context.Context, fd int, command *Command) {
+	conn, err := poller.NewConn(fd, s.mayHaveSentDescriptors)
+	if err != nil {
+		return // the program finds its connection closed
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if command.Socket != nil {
+		command.Socket(conn)
+	}
+}
+
+func serveProxy(ctx context.Context, fd int, command *Command) {
+	file := os.NewFile(uintptr(fd), "proxy")
+	conn, err := net.FileConn(file)
+	file.Close()
+	if err != nil {
+		return // the program finds its connection closed
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	command.Proxy(ctx, conn)
 }
 
 func (s *services) stop() {

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"sync"
 	"syscall"
@@ -24,7 +23,8 @@ type streams struct {
 
 func openStreams(command *Command, initPID int) (*streams, error) {
 	s := &streams{}
-	if err := errors.Join(s.addInput(command.Stdin, initPID), s.addOutput(command.Stdout), s.addOutput(command.Stderr)); err != nil {
+	stdout, stderr := &output{to: command.Stdout}, &output{to: command.Stderr}
+	if err := errors.Join(s.addInput(command.Stdin, initPID), s.addOutput(stdout), s.addOutput(stderr)); err != nil {
 		confine.CloseAll(s.remote...)
 		s.close()
 		return nil, fmt.Errorf("opening standard streams: %w", err)
@@ -63,15 +63,13 @@ func (s *streams) addNull(initPID int) error {
 	return err
 }
 
-func (s *streams) addOutput(to io.Writer) error {
+func (s *streams) addOutput(o *output) error {
 	fd, err := s.addPipe(0)
-	if err == nil {
-		pipe := os.NewFile(uintptr(fd), "pipe")
-		output := newOutput(pipe, to)
-		s.local, s.outputs = append(s.local, pipe), append(s.outputs, output)
-		s.copying.Go(output.drain)
+	if err != nil {
+		return err
 	}
-	return err
+	s.outputs = append(s.outputs, o)
+	return o.start(fd)
 }
 
 // addPipe returns the worker's end of a new pipe.
@@ -106,6 +104,9 @@ func (s *streams) finish() {
 func (s *streams) close() {
 	for _, pipe := range s.local {
 		pipe.Close()
+	}
+	for _, output := range s.outputs {
+		output.close()
 	}
 	s.copying.Wait()
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -96,7 +96,7 @@ func TestOtherProcessesGoOnWhileOneWaitsForTheStores(t *testing.T) {
 		Argv: []string{"sh", "-c", `test -d d; cat d/b & branchyard typed; cat a; echo new >n; cat n
 			branchyard typed; wait`},
 		Env: []string{"GORACE=atexit_sleep_ms=0"}, Branch: b, Stdout: &output,
-		Socket: func(net.Conn) {
+		Socket: func(io.ReadWriteCloser) {
 			if calls.Add(1) == 1 {
 				<-stall.Begun
 			} else {

@@ -75,7 +75,7 @@ func askTyped(words []string) int {
 // judges holds the workspace of each branch that is to be repaired.
 var judges sync.Map
 
-func serveTyped(b *branch.Branch, conn net.Conn) {
+func serveTyped(b *branch.Branch, conn io.ReadWriteCloser) {
 	line, err := bufio.NewReader(conn).ReadString('\n')
 	var content []byte
 	switch words := strings.Fields(line); words[0] {
@@ -134,7 +134,7 @@ func run(t *testing.T, b *branch.Branch, script string, needs ...string) string 
 	var stdout, stderr bytes.Buffer
 	result, err := runner.Run(t.Context(), &sandbox.Command{
 		Argv: []string{"sh", "-ec", script}, Env: []string{"GORACE=atexit_sleep_ms=0"}, Stdout: &stdout, Stderr: &stderr,
-		Branch: b, Socket: func(conn net.Conn) { serveTyped(b, conn) },
+		Branch: b, Socket: func(conn io.ReadWriteCloser) { serveTyped(b, conn) },
 	})
 	if err != nil || result.ExitCode != 0 {
 		t.Fatalf("%+v, %v\n%s%s", result, err, &stdout, &stderr)
