@@ -13,8 +13,9 @@ import (
 // Screen is served by gateways. It tells an agent that refreshes whether the leader would have anything to say.
 var Screen = rpc.Method[pb.Subscription, pb.Screened]{ID: 85, Name: "gateway.screen"}
 
-// shortestGap is the least time between two fetches. It bounds the leader's work, however many agents refresh.
-const shortestGap = 10 * time.Millisecond
+// Fetches are meanGap apart on average, which bounds the leader's work however many agents refresh. Up to fetchBurst
+// may come sooner, so that below that rate no refresh waits. A run would add up those waits over all its turns.
+const meanGap, fetchBurst = 4 * time.Millisecond, 25
 
 // A Follower keeps an Index up to date. It fetches the leader's changes once in each Period, or sooner for those who
 // wait to be screened. It is safe for concurrent use.
@@ -56,14 +57,20 @@ func (f *Follower) takeWaiting() (waiting []screening) {
 	return waiting
 }
 
+// nextFetch returns when a fetch is allowed, given when the last one was.
+func nextFetch(last, now time.Time) time.Time {
+	saved := min(now.Sub(last), fetchBurst*meanGap)
+	return now.Add(meanGap - saved)
+}
+
 // Run follows the leader until ctx ends, for as long as any worker would hear of a change.
 func (f *Follower) Run(ctx context.Context) {
 	next, roundEnd := &pb.GetChanges{}, time.Now()
-	for sleep.For(ctx, shortestGap) {
+	for allowed := time.Now(); sleep.For(ctx, time.Until(allowed)); allowed = nextFetch(allowed, time.Now()) {
 		select {
 		case <-ctx.Done():
 		case <-f.wanted:
-		case <-time.After(Period - shortestGap):
+		case <-time.After(Period):
 		}
 		waiting := f.takeWaiting()
 		if len(waiting) == 0 && f.index.Idle() {

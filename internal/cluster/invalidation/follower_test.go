@@ -21,7 +21,7 @@ func TestScreeningSeesEveryEarlierCommitAndSharesItsFetches(t *testing.T) {
 			for n := next.AfterIndex + 1; n <= response.Head; n++ {
 				response.Changes = append(response.Changes, &pb.Changes{Index: n, Head: n, Keys: []uint32{keys.Short(n)}})
 			}
-			time.Sleep(3 * time.Millisecond) // more is committed while the answer is on its way
+			time.Sleep(2 * time.Millisecond) // more is committed while the answer is on its way
 			return response
 		})
 		go follower.Run(t.Context())
@@ -40,8 +40,26 @@ func TestScreeningSeesEveryEarlierCommitAndSharesItsFetches(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		replies.Wait()
-		if fetches.Load() > 100 {
+		if fetches.Load() > 280 {
 			t.Errorf("it fetched %d times in a second", fetches.Load())
+		}
+	})
+}
+
+func TestRefreshesThatComeInSmallBurstsDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		follower := NewFollower(NewIndex(), func(context.Context, *pb.GetChanges) *pb.Response { return &pb.Response{} })
+		go follower.Run(t.Context())
+		for range 20 {
+			time.Sleep(50 * time.Millisecond)
+			began, replied := time.Now(), make(chan *pb.Screened, 1)
+			for range 10 {
+				follower.Screen(NewSubscription(0, 0, nil), func(got *pb.Screened) { replied <- got })
+				<-replied
+			}
+			if waited := time.Since(began); waited > 0 {
+				t.Fatalf("ten refreshes waited for %v", waited)
+			}
 		}
 	})
 }
