@@ -12,8 +12,8 @@ import (
 
 // turns has the think time of each turn that an attempt has done.
 type turns struct {
-	lengths        []time.Duration
-	done, repeated time.Duration
+	lengths                   []time.Duration
+	done, repeated, inherited time.Duration
 }
 
 func (t *turns) add(length time.Duration) {
@@ -22,7 +22,7 @@ func (t *turns) add(length time.Duration) {
 
 // refreshAndProceed is what a refreshing agent does after a think. A refresh that drops a write is an abort.
 func (a *attempt) refreshAndProceed() {
-	allowance := script.Allowance{Pass: a.own, Limit: a.timeLimit(), Repeated: a.turns.repeated}
+	allowance := script.Allowance{Pass: a.own, Limit: a.timeLimit(), Repeated: a.turns.repeated, Inherited: a.turns.inherited}
 	switch {
 	case !a.pinned || !allowance.Covers(a.turns.done):
 		a.proceed()
@@ -67,7 +67,7 @@ func (a *attempt) repeatStaleTurns() {
 // repair goes on with the work of an attempt that lost. A reserving attempt first holds all that it keeps.
 func (a *attempt) repair(lost *attempt) {
 	a.step, a.served, a.mutations, a.fork, a.stale = lost.step, lost.served, lost.mutations, lost.fork, lost.stale
-	a.turns = turns{lengths: lost.turns.lengths, done: lost.turns.done}
+	a.turns = turns{lengths: lost.turns.lengths, done: lost.turns.done, inherited: lost.turns.done}
 	a.longest, a.latest, a.last = lost.longest, lost.latest, lost.last
 	a.watch(a.served)
 	wanted := &pb.Footprint{Writes: a.held.All()}

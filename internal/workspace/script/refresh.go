@@ -76,7 +76,7 @@ func (s *Script) runRefreshing(calls agent.Calls, clock *paidClock, stdout io.Wr
 		if restarted, err := branch.SubmitOrRestart(); !restarted {
 			return 0, err
 		}
-		r.allowance.Repeated = 0
+		r.allowance.NextAttempt(r.done)
 	}
 }
 
@@ -141,7 +141,7 @@ func (r *refresher) endThought(a *attempt, final bool) error {
 		delete(r.draft.originals, item.Path) // the branch has the other run's content now
 	}
 	if slices.ContainsFunc(stale, func(item agent.Stale) bool { return item.Dropped }) {
-		r.allowance.Repeated = 0 // that was an abort, and the next attempt has begun
+		r.allowance.NextAttempt(r.done) // that was an abort
 	}
 	return errReplay
 }

@@ -109,3 +109,14 @@ func TestAnAgentStopsRefreshingWhenItCannotCatchUp(t *testing.T) {
 		t.Error("it refreshed with no time left to think again")
 	}
 }
+
+func TestTheTurnsOfEarlierAttemptsUseNoneOfTheTimeLimit(t *testing.T) {
+	allowance := Allowance{Pass: 30 * time.Minute, Limit: time.Hour}
+	if allowance.Covers(allowance.Pass) {
+		t.Error("a first attempt has no time to repeat every turn")
+	}
+	allowance.NextAttempt(allowance.Pass)
+	if !allowance.Covers(allowance.Pass) {
+		t.Error("a second attempt has time to repeat every turn")
+	}
+}
