@@ -393,6 +393,8 @@ func TestARefreshOfAnOverriddenFifthAttemptIsNoAbort(t *testing.T) {
 		older.exec("echo ours > a")
 		younger.exec("echo ours > b")
 		c.sh(fmt.Sprintf("echo %d | tee a b", round))
+		c.exits(6, "branch", "commit", older.id) // or the fifth attempt would hold no reads
+		c.exits(6, "branch", "commit", younger.id)
 		older.refresh()
 		younger.refresh()
 	}
@@ -404,4 +406,24 @@ func TestARefreshOfAnOverriddenFifthAttemptIsNoAbort(t *testing.T) {
 	if receipt.ConflictAborts != 4 {
 		t.Errorf("the refresh counted as an abort: %v", receipt)
 	}
+}
+
+func TestAFifthAttemptAfterARefreshParksNoWriterOfWhatItOnlyRead(t *testing.T) {
+	c := up(t)
+	c.put("library", "0\n")
+	b := c.open()
+	for round := range 4 {
+		b.exec("cat library > ours")
+		c.sh(fmt.Sprintf("echo %d > ours", 10+round))
+		contains(t, b.refresh(), "was dropped")
+	}
+	writer := c.open()
+	writer.exec("sleep 2; echo 1 > library") // a shorter run would pass any holder as urgent
+	writer.commit(0)
+	contains(t, b.refresh(), "-0\n+1\n")
+	b.exec("cat library > ours")
+	if receipt := b.commit(0); receipt.ConflictAborts != 4 {
+		t.Errorf("got %v", receipt)
+	}
+	c.prints("1\n", "cat", "ours")
 }

@@ -35,6 +35,8 @@ With 48, their windows short of commits fell to 62. But the shell agents landed 
 
 ## Agents that refresh
 
+[sparse-windows](sparse-windows.md) supersedes this section.
+
 An hour of `coding-agents --refresh` had [977 of 35,901 windows short](holding-by-age.md#results-on-fresh-seeds). We guessed that repeated turns counted as unmet demand. That was wrong.
 In the load model of the same trace, only two of 24,270 runs landed over a second after they were due.
 

@@ -336,7 +336,7 @@ func (a *attempt) lose(stale []*pb.Stale) {
 		a.finish(&api.Receipt{Reason: api.ReasonConflict, Conflicts: conflicts})
 		return
 	}
-	retry := &pb.Retry{Conflicts: conflicts, Repair: a.refresh, SurvivesOverride: a.refresh}
+	retry := &pb.Retry{Conflicts: conflicts, Repair: a.refresh, SurvivesOverride: a.refresh, InRefresh: a.refresh && !a.done}
 	if !a.plain {
 		a.remember(stale)
 		retry.Footprint = a.footprint.Encode()

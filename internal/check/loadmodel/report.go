@@ -38,7 +38,7 @@ type report struct {
 	samples                  [quarters]int
 	pace                     float64
 
-	worstShare *fairness.Portion
+	shares *fairness.Verdict // nil unless they are judged
 
 	killed, breaches                  int
 	holdWrites, byAge, holdAll, token int // attempts
@@ -126,10 +126,10 @@ func (t *tally) wait(quantile float64) float32 {
 
 // share returns the worst window's part of a fair share.
 func (r *report) share() float64 {
-	if r.worstShare == nil {
+	if r.shares == nil || r.shares.Worst == nil {
 		return 1
 	}
-	return r.worstShare.Ratio
+	return r.shares.Worst.Ratio
 }
 
 func (t *tally) parkedPercent() float64 { return 100 * float64(t.parked) / float64(max(t.landed, 1)) }
@@ -162,7 +162,8 @@ func (r *report) print(out io.Writer) {
 		r.maxAborts, r.killed, r.breaches, r.holdWrites, r.byAge, r.holdAll, r.token)
 	fmt.Fprintf(out, "longest think %.0f s, longest park %.0f s; the last run landed %.0f s after arrivals stopped\n",
 		r.longestThink.Seconds()/r.pace, r.longestPark.Seconds()/r.pace, r.drained.Seconds()/r.pace)
-	if r.worstShare != nil {
-		fmt.Fprintln(out, r.worstShare)
+	if v := r.shares; v != nil {
+		fmt.Fprintf(out, "%d of %d windows were saturated, and %d fell short; at worst, %v\n",
+			v.SaturatedWindows, v.Windows, v.ShortWindows, v.Worst)
 	}
 }

@@ -49,8 +49,7 @@ func (s *shareTrial) add(a *agent, receipt *api.Receipt) {
 	s.runs = append(s.runs, run)
 }
 
-// worst returns the worst window of any tenant, or nil if none was saturated.
-func (s *shareTrial) worst(header *trace.Header) *fairness.Portion {
+func (s *shareTrial) judge(header *trace.Header) *fairness.Verdict {
 	trial := &fairness.Trial{Duration: header.Duration(), Faults: s.faults, Runs: func(yield func(*fairness.Run) bool) {
 		for i := range s.runs {
 			if !yield(&s.runs[i]) {
@@ -61,5 +60,5 @@ func (s *shareTrial) worst(header *trace.Header) *fairness.Portion {
 	for _, t := range header.Tenants {
 		trial.Tenants = append(trial.Tenants, fairness.Tenant{Name: t.ID, Weight: float64(t.Weight)})
 	}
-	return fairness.Judge(trial).Worst
+	return fairness.Judge(trial)
 }

@@ -272,7 +272,7 @@ func (w *world) play() (*report, error) {
 		r.count(a, nil)
 	}
 	if w.judge {
-		r.worstShare = w.shares.worst(w.source.Header())
+		r.shares = w.shares.judge(w.source.Header())
 	}
 	return r, nil
 }

@@ -249,3 +249,18 @@ func TestTheHoldsOfAFifthAttemptThatRepairsDoNotLapse(t *testing.T) {
 	parked.is(pb.Response_WAITING)
 	holder.submit(files("x"), put("x")).commits()
 }
+
+func TestAFifthAttemptAfterARefreshHoldsOnlyWhatItWrites(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder := c.start("holder")
+	for range 4 {
+		retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: "x"}}, Repair: true, InRefresh: true}
+		retry.Footprint = &pb.Footprint{Reads: files("x", "read"), Writes: files("x"), Lost: files("x")}
+		holder.began(holder.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}))
+	}
+	same(t, holder.start.Reserving, false)
+	parked := c.start("writer").submit(nil, put("x")).waits()
+	c.pass(3 * time.Second)
+	parked.is(pb.Response_WAITING)
+	holder.submit(files("x"), put("x")).commits()
+}

@@ -75,6 +75,7 @@ func (s *session) refreshAsAbort(conflict *branch.Conflict) ([]agent.Stale, erro
 	if err != nil {
 		return nil, err
 	}
+	retry.InRefresh = true
 	err = s.branch.BetweenAttempts(func() (branch.Guard, error) {
 		err := s.sendRetry(retry)
 		return s.guard(), err

@@ -1993,7 +1993,9 @@ type Retry struct {
 	// Unless the next attempt has the token, it takes no held key to be unchanged. So an override need not end it.
 	SurvivesOverride bool `protobuf:"varint,31,opt,name=survives_override,json=survivesOverride,proto3" json:"survives_override,omitempty"`
 	// The worker has stopped the attempt, which did not lose.
-	Interrupted   bool `protobuf:"varint,160,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Interrupted bool `protobuf:"varint,160,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// The abort was a refresh that dropped a write. Such an agent follows changes to its reads without an abort.
+	InRefresh     bool `protobuf:"varint,32,opt,name=in_refresh,json=inRefresh,proto3" json:"in_refresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2061,13 @@ func (x *Retry) GetSurvivesOverride() bool {
 func (x *Retry) GetInterrupted() bool {
 	if x != nil {
 		return x.Interrupted
+	}
+	return false
+}
+
+func (x *Retry) GetInRefresh() bool {
+	if x != nil {
+		return x.InRefresh
 	}
 	return false
 }
@@ -3277,13 +3286,15 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06Permit\x12\x1a\n" +
 	"\breviewed\x18\x01 \x01(\bR\breviewed\x12!\n" +
 	"\fpassed_check\x18\x02 \x03(\tR\vpassedCheck\x12%\n" +
-	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\xe3\x01\n" +
+	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\x82\x02\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12+\n" +
 	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\x12!\n" +
-	"\vinterrupted\x18\xa0\x01 \x01(\bR\vinterrupted\"\x82\x02\n" +
+	"\vinterrupted\x18\xa0\x01 \x01(\bR\vinterrupted\x12\x1d\n" +
+	"\n" +
+	"in_refresh\x18  \x01(\bR\tinRefresh\"\x82\x02\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +

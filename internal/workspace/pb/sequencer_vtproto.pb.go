@@ -677,6 +677,7 @@ func (m *Retry) CloneVT() *Retry {
 	r.Repair = m.Repair
 	r.SurvivesOverride = m.SurvivesOverride
 	r.Interrupted = m.Interrupted
+	r.InRefresh = m.InRefresh
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*api.Conflict, len(rhs))
 		for k, v := range rhs {
@@ -2297,6 +2298,9 @@ func (this *Retry) EqualVT(that *Retry) bool {
 		return false
 	}
 	if this.SurvivesOverride != that.SurvivesOverride {
+		return false
+	}
+	if this.InRefresh != that.InRefresh {
 		return false
 	}
 	if this.Interrupted != that.Interrupted {
@@ -4805,6 +4809,18 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.InRefresh {
+		i--
+		if m.InRefresh {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SurvivesOverride {
 		i--
 		if m.SurvivesOverride {
@@ -6721,6 +6737,9 @@ func (m *Retry) SizeVT() (n int) {
 		n += 2
 	}
 	if m.SurvivesOverride {
+		n += 3
+	}
+	if m.InRefresh {
 		n += 3
 	}
 	if m.Interrupted {
@@ -11828,6 +11847,26 @@ func (m *Retry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SurvivesOverride = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InRefresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InRefresh = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
@@ -18982,6 +19021,26 @@ func (m *Retry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SurvivesOverride = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InRefresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InRefresh = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)

@@ -20,6 +20,8 @@ const (
 	Repairing
 	// RepairingBroad runs do too, and are broad. They join a batch once they reserve.
 	RepairingBroad
+	// Refreshing runs keep their work and follow changes to their reads, so only their writes need protection.
+	Refreshing
 )
 
 const (
@@ -37,6 +39,8 @@ func (p Policy) KindOf(retry *pb.Retry, usual UsualReads) Kind {
 	readsMuch := reads >= max(manyReads, readsPerWrite*writes)
 	broad := readsMuch && float64(reads) >= broadRatio*usual.mean && !p.AllByAge
 	switch {
+	case retry.InRefresh:
+		return Refreshing
 	case retry.Repair && broad:
 		return RepairingBroad
 	case retry.Repair:

@@ -46,6 +46,8 @@ func (p Policy) Decide(aborts uint32, kind Kind, footprint *pb.Footprint) Level 
 	switch {
 	case aborts >= limits.Attempts-1:
 		return Token
+	case aborts >= p.ReserveAfter && kind == Refreshing && lostAWrite(footprint):
+		return Writes
 	case aborts >= p.ReserveAfter, kind == Broad, kind == Stepwise:
 		return All
 	case p.Turns && lostAWrite(footprint):
