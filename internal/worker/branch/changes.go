@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -29,15 +30,38 @@ func (b *Branch) DependOnPast(path string) error {
 		}
 		defer b.liftQuota()()
 		e, err := b.find(path, excusable)
-		switch {
-		case err != nil || e.isDir() || e.base.GetVersion() <= b.options.Version || b.guard.Token:
+		if err != nil || e.isDir() || e.base.GetVersion() <= b.options.Version || b.guard.Token {
 			return err
-		case b.refreshes: // it must not be stopped
-			b.options.Version = b.version
-			return errHistoryMoved
 		}
-		return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(path), Version: e.base.Version}}})
+		return b.refusePast(e)
 	})
+}
+
+// RefusePast returns the error for showing a file as it was at the origin, when it has been read since and differs.
+func (b *Branch) RefusePast(path string) error {
+	return b.do(nil, "read the history of", path, func() error {
+		e, err := b.find(path, excusable)
+		if err != nil {
+			return err
+		}
+		return b.refusePast(e)
+	})
+}
+
+// refusePast ends the attempt with a conflict. One that must not be stopped has its origin moved, and may ask again.
+func (b *Branch) refusePast(e *entry) error {
+	if b.refreshes || b.guard.Token {
+		b.options.Version = b.version
+		return errHistoryMoved
+	}
+	return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(e.path), Version: cmp.Or(e.base.GetVersion(), b.version)}}})
+}
+
+// MustNotLose reports whether the attempt has the token, and so holds all that it reads.
+func (b *Branch) MustNotLose() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.guard.Token
 }
 
 var errHistoryMoved = withErrno(errors.New("it has just changed, so ask again"), syscall.EAGAIN)

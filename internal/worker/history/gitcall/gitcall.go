@@ -21,6 +21,7 @@ const (
 	// Files is the one that git uses by itself. Reading a blob there is a read of the file.
 	Files = Served + "/files"
 	// History has the same objects, whose reads are not recorded, and the packs of an imported history.
+	// It is only for commands that show the content of no file but those that they name.
 	History = Served + "/history"
 )
 
@@ -55,6 +56,11 @@ type Request struct {
 	// Subtrees are the directories of which it needs every file. ListsNames says that their names are a read.
 	Subtrees   []string
 	ListsNames bool
+	// Listed are the directories whose own names it shows. ShowsIDs says that its listings tell what each file holds.
+	Listed   []string
+	ShowsIDs bool
+	// ShowsContent says that it may show files of a commit that it does not name.
+	ShowsContent bool
 	// Objects are the ids of the commits and trees that it names. Literal are those of them that it names by id.
 	Objects, Literal []string
 	// ReadsPaths says that the files among Paths are reads. FollowsFiles says that it lists commits.
@@ -79,6 +85,9 @@ type Reply struct {
 	// Supplied says that the workspace's repository is the worker's, and not one that the agent or an import made.
 	Supplied bool
 	Checking bool
+	// MustNotLose says so of the attempt. Outdated says that since the last Open, git was refused a file which had
+	// changed after the repository last moved.
+	MustNotLose, Outdated bool
 	// Trunk is the id of the newest commit that has landed.
 	Trunk string
 	Token string
@@ -106,13 +115,13 @@ func (r *Request) fields() []any {
 	return []any{
 		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Literal, &r.ReadsPaths, &r.ChecksOut, &r.Parents,
 		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
-		&r.FollowsFiles, &r.Trunk, &r.Token,
+		&r.FollowsFiles, &r.Trunk, &r.Token, &r.Listed, &r.ShowsIDs, &r.ShowsContent,
 	}
 }
 
 func (r *Reply) fields() []any {
 	return []any{
-		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape,
+		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotLose, &r.Outdated,
 		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs,
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
@@ -68,9 +67,22 @@ func (c *call) open() error {
 	if c.FollowsFiles {
 		c.ReadHistory()
 	}
-	listsNames, err := c.readNames()
-	if err := errors.Join(err, c.Branch.NoteReads(named)); err != nil {
+	c.reply.Outdated = c.outdated.Swap(false)
+	c.reply.MustNotLose = c.Branch.MustNotLose()
+	listsNames, identified, err := c.readNames()
+	if err != nil {
 		return err
+	}
+	if err := c.readFiles(identified); err != nil {
+		return err
+	}
+	if err := c.Branch.NoteReads(named); err != nil {
+		return err
+	}
+	if c.ShowsContent {
+		if err := c.serveCopies(); err != nil {
+			return err
+		}
 	}
 	if c.Checkout == nil && !c.Nested {
 		if err := c.catchUp(named, listsNames); err != nil {
@@ -85,28 +97,13 @@ func (c *call) open() error {
 	return nil
 }
 
-// readNames records the names under the subtrees as a search does, and reports whether any is a directory.
-func (c *call) readNames() (found bool, err error) {
-	if !c.ListsNames {
-		return false, nil
-	}
-	for _, dir := range c.Subtrees {
-		_, err := c.Branch.Search(agent.Query{Path: dir, Hidden: true, NoIgnore: true, Links: true})
-		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EACCES) {
-			continue
-		}
-		if err != nil {
-			return false, err
-		}
-		found = true
-	}
-	return found, nil
-}
-
 func (c *call) prepare() error {
 	current := c.current.Load()
 	named, err := c.namedObjects(current)
 	if err != nil {
+		return err
+	}
+	if err := c.checkStashes(current, named); err != nil {
 		return err
 	}
 	c.written = files{}

@@ -60,7 +60,7 @@ func (t *trunk) directory(path string, position int) (*directory, error) {
 		return known, nil
 	}
 	d := &directory{directoryKey: key, t: t}
-	d.tree = sync.OnceValues(d.load)
+	d.tree = untilLoaded(d.load)
 	if err := d.identify(); err != nil {
 		return nil, err
 	}
@@ -68,6 +68,24 @@ func (t *trunk) directory(path string, position int) (*directory, error) {
 	t.directories[key] = d // of two that are made at once, either will do
 	t.mu.Unlock()
 	return d, t.r.register(d.id, d, len(path)+2*pathBytes)
+}
+
+// untilLoaded is sync.OnceValues, except that it keeps no error.
+func untilLoaded(load func() (gitformat.Tree, error)) func() (gitformat.Tree, error) {
+	var mu sync.Mutex
+	var loaded gitformat.Tree
+	return func() (gitformat.Tree, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if loaded != nil {
+			return loaded, nil
+		}
+		tree, err := load()
+		if err == nil {
+			loaded = tree
+		}
+		return tree, err
+	}
 }
 
 // identify gives the directory its true id if it is as it was imported, so that git can compare it with the commits

@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -82,6 +83,7 @@ type rebase struct {
 }
 
 func (r *Repository) move(current *state, version uint64) error {
+	defer func() { r.shownVersion.Store(cmp.Or(r.current.Load(), current).trunk.head) }() // the move may fail
 	base := current.trunk.base
 	if version-base > longestWindow {
 		base = windowBase(version)
@@ -102,8 +104,8 @@ func (r *Repository) move(current *state, version uint64) error {
 		return err
 	}
 	b.checkedOut = false
-	branches, errBranches := r.refsUnder(".git/refs/heads")
-	tags, errTags := r.refsUnder(".git/refs/tags") // the run's own, since imported ones are packed
+	branches, errBranches := r.filesUnder(".git/refs/heads")
+	tags, errTags := r.filesUnder(".git/refs/tags") // the run's own, since imported ones are packed
 	err = errors.Join(errBranches, errTags)
 	for _, ref := range slices.Concat(branches, tags, movedRefs) {
 		err = errors.Join(err, b.moveRef(ref))
@@ -123,7 +125,7 @@ func (r *Repository) move(current *state, version uint64) error {
 	return r.Branch.Invalidate([]string{packDir})
 }
 
-func (r *Repository) refsUnder(dir string) (refs []string, err error) {
+func (r *Repository) filesUnder(dir string) (refs []string, err error) {
 	entries, err := r.fs.List(dir)
 	if errors.Is(err, syscall.ENOENT) {
 		return nil, nil
@@ -131,7 +133,7 @@ func (r *Repository) refsUnder(dir string) (refs []string, err error) {
 	for i := 0; err == nil && i < len(entries); i++ {
 		found := []string{keys.Child(dir, entries[i].Name)}
 		if entries[i].Type == agent.ModeDir {
-			found, err = r.refsUnder(found[0])
+			found, err = r.filesUnder(found[0])
 		}
 		refs = append(refs, found...)
 	}

@@ -144,7 +144,7 @@ func (r *Repository) serve(id gitformat.ID) error {
 func (r *Repository) noteServed(source any) (err error) {
 	switch source := source.(type) {
 	case *blob:
-		err = r.Branch.DependOnPast(source.path)
+		err = r.dependOn(source.path)
 	case *directory:
 		_, err = source.tree()
 	}

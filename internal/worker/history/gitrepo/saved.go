@@ -69,6 +69,7 @@ func (r *Repository) Restore(saved *pb.SavedRepository) error {
 }
 
 func (r *Repository) restoreTrunk(saved *pb.SavedRepository) (*trunk, error) {
+	r.shownVersion.Store(saved.Head)
 	imported, err := r.openImported(saved.Head)
 	if err != nil {
 		return nil, err

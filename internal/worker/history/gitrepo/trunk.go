@@ -95,6 +95,7 @@ func (r *Repository) emptyTrunk(base, head uint64, imported *imported) *trunk {
 
 // newTrunk reads the records of the versions after base, and no directory.
 func (r *Repository) newTrunk(base, head uint64) (*trunk, error) {
+	r.shownVersion.Store(head)
 	ends, err := r.past(head).Ends(r.ctx, base+1, head)
 	for errors.Is(err, storeclient.ErrCollected) && base < head {
 		base += (head - base + 1) / 2

@@ -72,20 +72,15 @@ func forgetCaller() (nested bool) {
 	if os.Getenv(indexVariable) == os.Getenv(ownIndexVariable) {
 		os.Unsetenv(indexVariable)
 	}
-	recordEveryObject()
+	if os.Getenv(alternatesVariable) == absolute(gitcall.History) {
+		os.Unsetenv(alternatesVariable)
+	}
 	inherited := os.Getenv(settingsVariable)
 	for _, setting := range slices.Concat(indexSettings, sparseSettings, []string{noScanSetting, noMonitorSetting}) {
 		inherited = strings.ReplaceAll(inherited, "'"+strings.Replace(setting, "=", "'='", 1)+"'", "")
 	}
 	os.Setenv(settingsVariable, strings.TrimSpace(inherited))
 	return true
-}
-
-// recordEveryObject takes from git the directory of objects whose reads are not recorded.
-func recordEveryObject() {
-	if os.Getenv(alternatesVariable) == absolute(gitcall.History) {
-		os.Unsetenv(alternatesVariable)
-	}
 }
 
 func (c *command) setEnvironment() error {
@@ -95,7 +90,7 @@ func (c *command) setEnvironment() error {
 	if os.Getenv("GIT_CONFIG_SYSTEM") == "" {
 		os.Setenv("GIT_CONFIG_SYSTEM", absolute(gitcall.Defaults))
 	}
-	if c.history && os.Getenv(alternatesVariable) == "" {
+	if c.onlyNamed && os.Getenv(alternatesVariable) == "" {
 		os.Setenv(alternatesVariable, absolute(gitcall.History))
 	}
 	if _, err := os.Lstat(execPath); err != nil {

@@ -78,7 +78,7 @@ func run(args []string) error {
 	case otherRepository:
 		return become(args...)
 	case otherWorkTree:
-		c.traits = traits{history: c.history, revisions: true, ownIndex: true, refusal: c.refusal}
+		c.traits = traits{history: c.history, onlyNamed: c.onlyNamed, revisions: true, ownIndex: true, refusal: c.refusal}
 	case workspace:
 		code, answered := searchshim.Git(c.dir, c.options, append([]string{c.name}, c.args...))
 		if answered {
@@ -96,6 +96,10 @@ func run(args []string) error {
 	opened, err := c.worker.call(gitcall.Open, request)
 	if err == nil && !opened.Supplied {
 		return become(args...)
+	}
+	mayRehearse := c.showsContent() && !nested && os.Getenv(rehearsalVariable) == ""
+	if err == nil && mayRehearse && opened.MustNotLose && !opened.Checking {
+		opened, err = c.rehearse(args, request)
 	}
 	if err == nil {
 		err = c.execute(request, opened)

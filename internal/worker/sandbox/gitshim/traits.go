@@ -19,8 +19,11 @@ type traits struct {
 	// revisions says that it may start from the tree of one. With checksOut, it may put that in the index.
 	// With parents, the same goes for their parents, and for those of HEAD.
 	revisions, checksOut, parents bool
-	// history says that it only shows commits, and of the files that it shows, reads those that it names.
-	history bool
+	// history says that it only shows commits, and reads the files that it names. With onlyNamed, it shows the content
+	// of no others, so the objects that it opens on the way are no reads.
+	history, onlyNamed bool
+	// showsIDs says that its listings have the ids of files, which stand for their content.
+	showsIDs bool
 	// describes says that it tells of the files that it names, perhaps without opening their objects.
 	describes bool
 	// reach says of which directories it needs every file.
@@ -54,7 +57,7 @@ var commands = map[string]traits{
 	"clean":                        {shape: gitcall.Sparse, scans: true},
 	"ls-files grep":                {shape: gitcall.Partial, reach: pathspecs, revisions: true, asks: true},
 	"diff diff-index":              {shape: gitcall.Sparse, history: true, revisions: true, asks: true},
-	"blame annotate":               {shape: gitcall.Sparse, history: true, asks: true},
+	"blame annotate":               {shape: gitcall.Sparse, history: true, onlyNamed: true, asks: true},
 	"diff-files check-attr":        {shape: gitcall.Partial, asks: true},
 	"check-ignore":                 {shape: gitcall.Partial},
 	"submodule submodule--helper":  {shape: gitcall.Partial},
@@ -85,6 +88,12 @@ func traitsOf(name string, args []string) traits {
 		}
 	}
 	switch name {
+	case "log", "rev-list", "shortlog", "cherry":
+		t.onlyNamed = listsOnlyCommits(args)
+	case "diff", "diff-index", "diff-tree":
+		if namesEmptyTree(args) {
+			t.reach, t.showsIDs = pathspecs, !hasOption(args, "--name-only", "--name-status")
+		}
 	case "revert", "cherry-pick", "commit":
 		t.parents = true
 	case "rm", "add", "update-index":
@@ -106,7 +115,9 @@ func traitsOf(name string, args []string) traits {
 		if name == "archive" || hasOption(args, "-r") {
 			t.reach = pathspecs
 		}
+		t.showsIDs = name == "ls-tree" && !hasOption(args, "-d", "--name-only", "--name-status")
 	case "ls-files":
+		t.showsIDs = hasOption(args, "-s", "--stage", "--format") && !hasOption(args, "-u", "--unmerged")
 		t.scans = hasOption(args, "-o", "-m", "-d", "-k", "--others", "--modified", "--deleted", "--killed")
 		if hasOption(args, "-u", "--unmerged") || t.scans && !hasOption(args, "-c", "-s", "--cached", "--stage") {
 			t.shape, t.reach = gitcall.Sparse, noDirectories
@@ -131,4 +142,12 @@ func (c *command) assumesUnchanged() bool {
 // needsMonitor reports whether that flag is not enough. Git does not trust it before it overwrites a file.
 func (c *command) needsMonitor() bool {
 	return !c.assumesUnchanged() || c.stages && !slices.Contains([]string{"add", "stage", "commit"}, c.name)
+}
+
+// showsContent reports whether the command may show what a commit has in files that it does not name.
+func (c *command) showsContent() bool {
+	if c.name == "diff" && !slices.ContainsFunc(operands(c.args), func(word string) bool { return word != "HEAD" }) {
+		return false // only the run's own changes
+	}
+	return c.history && !c.onlyNamed || slices.Contains([]string{"grep", "cat-file", "archive"}, c.name)
 }

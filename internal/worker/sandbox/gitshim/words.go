@@ -52,6 +52,7 @@ func (c *command) request() *gitcall.Request {
 	request := &gitcall.Request{
 		ReadsPaths: c.history || c.describes, ChecksOut: c.checksOut, Parents: c.parents,
 		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions,
+		Listed: c.listedDirs(), ShowsIDs: c.showsIDs, ShowsContent: c.showsContent(),
 		Shape: c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	for _, word := range operands(c.args) {
@@ -199,9 +200,6 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 		}
 		for i, answer := range answers {
 			id, kind, _ := strings.Cut(answer, " ")
-			if kind == "blob" && !strings.Contains(names[i], ":") { // no word names its file
-				recordEveryObject()
-			}
 			if kind != "commit" && kind != "tree" {
 				continue
 			}

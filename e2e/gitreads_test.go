@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+const emptyTree = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
+
+// lookAndRefresh has an open branch run a script, lands a change, and returns what a refresh then reports.
+func (c *cluster) lookAndRefresh(look, change string) string {
+	c.t.Helper()
+	id := strings.TrimSpace(c.ok("branch", "open"))
+	defer c.ok("branch", "close", id)
+	c.ok("branch", "exec", id, "--", "sh", "-ec", look)
+	c.sh(change)
+	return c.ok("branch", "refresh", id)
+}
+
+func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
+	c := upSmall(t)
+	c.deepClone()
+	for _, look := range [][2]string{
+		{"git show", "d/e/g.go"},
+		{"git log -p v1..HEAD", "a/b/f"}, // which is still as the imported pack has it
+		{"git diff v1 HEAD", "d/f"},
+		{"git format-patch --stdout v1", "far/x/y/f"},
+		{"git log --oneline -u", "late/in/f"},
+		{"git diff " + emptyTree + " HEAD -- z", "z/f"},
+		{"git diff --name-only " + emptyTree + " HEAD -- z", "z/new"},
+		{"git grep line HEAD -- a", "a/f.go"},
+		{"seq -f 'line %g of still/f' 9 > copy; git add copy; git grep line HEAD -- still", "still/f"},
+		{"git ls-tree HEAD a/b/c/", "a/b/c/f.go"},
+		{"git ls-files -s far", "far/x/y/f"},
+		{"git ls-tree --name-only HEAD", "new"},
+		{"git show HEAD:d", "d/new"},
+		{"git cat-file -p 'HEAD^{tree}'", "newer"},
+	} {
+		if c.lookAndRefresh(look[0], "echo 2 >> "+look[1]) == "" {
+			t.Errorf("`%s` does not depend on %s", look[0], look[1])
+		}
+	}
+	const looks = "echo 1 >> top; git add top; git status; git diff HEAD; git log --stat -S line; git show; git ls-tree HEAD z/"
+	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/b/f d/f far/x/y/f d/newest"); got != "" {
+		t.Errorf("commands that show none of these files depend on:\n%s", got)
+	}
+}
+
+// The branch passes a commit while its repository stays behind. What git shows then must not be what that replaced.
+func TestGitShowsNoFileThatTheRunHasSeenChange(t *testing.T) {
+	c := up(t, "--workers", "1")
+	for id, rival := range map[string]string{"rewritten": "echo new > dir/f", "deleted": "rm dir/f"} {
+		c.put("dir/f", "old\n", "dir/g", "other\n")
+		const work = "\n[ $BRANCHYARD_ATTEMPT -gt 1 ] || branchyard message receive go --wait 5m; git log -1 -p -- dir > seen"
+		receipt := c.race(id, "git status >&2; "+awaitRival+work, rival+"; branchyard message send go now")
+		if got := c.ok("cat", "seen"); receipt.Outcome != api.Committed || !strings.Contains(got, "\n-old\n") {
+			t.Errorf("%s: the run ended as %v, and committed:\n%s", id, receipt, got)
+		}
+		c.run("branchyard message receive go")
+	}
+}
+
+func TestASixthAttemptIsShownCurrentFilesByGit(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("dir/f", "old\n")
+	c.ok("run", "--detach", "--id", "last", "--", "sh", "-ec", `n=$BRANCHYARD_ATTEMPT; git status >&2
+		[ $n = 6 ] || rg --files >/dev/null
+		echo ready $n; until [ -e /cache/go-$n ]; do sleep 0.02; done; git log -1 -p -- dir > seen`)
+	for n := 1; n <= 6; n++ {
+		c.awaitOutput("last", fmt.Sprint("ready ", n))
+		if n < 6 {
+			c.put(fmt.Sprint("names/", n), "")
+		} else {
+			c.put("dir/f", "new\n")
+		}
+		c.sh(fmt.Sprint("touch /cache/go-", n))
+	}
+	receipt := c.receipt("last")
+	if receipt.Outcome != api.Committed || receipt.ConflictAborts != 5 {
+		t.Fatalf("got %v", receipt)
+	}
+	contains(t, c.ok("cat", "seen"), "+new")
+}
+
+func TestAStashFromBeforeARefreshUndoesNoCommit(t *testing.T) {
+	c := upSmall(t)
+	c.put("dir/mine", "1\n", "dir/theirs", "1\n")
+	id := strings.TrimSpace(c.ok("branch", "open"))
+	exec := func(script string) string { t.Helper(); return c.ok("branch", "exec", id, "--", "sh", "-ec", script) }
+	exec("echo stashed > dir/mine; git stash -q")
+	c.put("dir/theirs", "rival\n")
+	c.ok("branch", "refresh", id)
+	for _, command := range []string{"checkout stash -- .", "restore --source=stash@{0} dir", "reset --hard stash"} {
+		contains(t, exec("git "+command+" 2>&1 || true; cat dir/theirs"), "git stash apply", "rival\n")
+	}
+	for _, command := range []string{"checkout stash -- dir/mine", "stash pop --index -q"} {
+		sameAsGit(t, exec("git reset -q --hard; git "+command+"; cat dir/*"), "stashed\nrival\n")
+	}
+	c.ok("branch", "close", id)
+}

@@ -1,0 +1,95 @@
+package gitrepo
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
+
+// What git shows of a file or a directory is a read of it, whichever commit it comes from. A file's is recorded where
+// its blob is served. Git opens trees for its own needs too, so a directory's is recorded by the command's words.
+
+// dependOn records the read of a file whose content is about to be shown. The repository may be behind the branch, so
+// it fails if the file has changed in between.
+func (r *Repository) dependOn(path string) error {
+	if r.Checkout != nil {
+		return r.Branch.DependOnPast(path)
+	}
+	if err := r.Branch.NoteReads([]string{path}); err != nil {
+		return err
+	}
+	shown, version := r.shownVersion.Load(), r.Branch.Version()
+	if shown == version || !r.Rules().CanRead(path) {
+		return nil
+	}
+	if differ, err := r.filesDiffer([]string{path}, shown, version); !differ {
+		return err
+	}
+	r.outdated.Store(true)
+	return r.Branch.RefusePast(path)
+}
+
+// serveCopies serves every object that git has written in this run. Git prefers its own copy of one, and so would show
+// a file with the same content without asking for it.
+func (r *Repository) serveCopies() error {
+	const objects = ".git/objects"
+	paths, err := r.filesUnder(objects)
+	for i := 0; err == nil && i < len(paths); i++ {
+		id, isID := gitformat.ParseID(strings.ReplaceAll(strings.TrimPrefix(paths[i], objects), "/", ""))
+		if _, isTree := r.objects.source(id).(*directory); isID && !isTree {
+			err = unlessOutdated(r.serve(id)) // the caller is about to catch up
+		}
+	}
+	return err
+}
+
+// unlessOutdated drops the error that asks for a command to be run again.
+func unlessOutdated(err error) error {
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil
+	}
+	return err
+}
+
+// readNames records the listings that the command shows, and reports whether there are any. If it shows the ids of
+// their files, it returns those files.
+func (c *call) readNames() (found bool, files []string, err error) {
+	var queries []agent.Query
+	for _, dir := range c.Listed {
+		queries = append(queries, agent.Query{Path: dir, MaxDepth: 1, Dirs: true})
+	}
+	for i := 0; c.ListsNames && i < len(c.Subtrees); i++ {
+		queries = append(queries, agent.Query{Path: c.Subtrees[i]})
+	}
+	for _, query := range queries {
+		query.Hidden, query.NoIgnore, query.Links = true, true, true
+		hits, err := c.Branch.Search(query)
+		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EACCES) {
+			continue
+		}
+		if err != nil {
+			return false, nil, err
+		}
+		found = true
+		for _, hit := range hits {
+			if c.ShowsIDs && hit.Kind != agent.HitDirectory {
+				files = append(files, keys.Child(query.Path, hit.Path))
+			}
+		}
+	}
+	return found, files, nil
+}
+
+// readFiles records reads that count toward the quota.
+func (r *Repository) readFiles(paths []string) error {
+	for _, path := range paths {
+		if _, err := r.fs.Stat(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

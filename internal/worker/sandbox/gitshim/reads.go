@@ -1,0 +1,94 @@
+package gitshim
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// logOptions are those of git log that are known to show nothing of what a file holds. One that is missing here costs
+// time, or reads, and never hides a read.
+const logOptions = `--abbrev --abbrev-commit --after --all --all-match --ancestry-path --author --author-date-order
+	--before --boundary --branches --cherry --cherry-mark --cherry-pick --children --color --committer --count --date
+	--date-order --decorate --diff-filter --email --end-of-options --exclude --extended-regexp --find-renames
+	--first-parent --fixed-strings --follow --format --full-history --graph --grep --invert-grep --left-right
+	--max-count --max-parents --merges --min-parents --name-only --name-status --no-abbrev --no-color --no-decorate
+	--no-ext-diff --no-merges --no-patch --no-renames --no-show-signature --no-walk --not --numbered --numstat
+	--oneline --parents --perl-regexp --pickaxe-regex --pretty --quiet --regexp-ignore-case --relative-date --remotes
+	--reverse --shortstat --simplify-by-decoration --since --skip --source --stat --summary --tags --topo-order --until
+	-E -F -P -e -i -ns -s -sn -sne -z`
+
+// listsOnlyCommits reports whether git log, or one of its kind, says no more than which commits changed which files.
+func listsOnlyCommits(args []string) bool {
+	known := strings.Fields(logOptions)
+	words, _ := beforeDashes(args)
+	return !slices.ContainsFunc(words, func(word string) bool {
+		name, _, _ := strings.Cut(word, "=")
+		isCount := slices.Contains([]string{"-", "-n", "-M"}, strings.TrimRight(word, "0123456789"))
+		isPickaxe := strings.HasPrefix(word, "-S") || strings.HasPrefix(word, "-G")
+		return isOption(word) && !isCount && !isPickaxe && !slices.Contains(known, name)
+	})
+}
+
+// namesEmptyTree reports whether a comparison starts from nothing, and so lists every file.
+func namesEmptyTree(args []string) bool {
+	const shortestID = 4
+	empty := gitformat.Hash(gitformat.KindTree, nil).String()
+	return slices.ContainsFunc(args, func(word string) bool {
+		return slices.ContainsFunc(revisionsIn(word), func(name string) bool {
+			return len(name) >= shortestID && strings.HasPrefix(empty, name)
+		})
+	})
+}
+
+// listedDirs returns the directories whose own entries the command may show.
+func (c *command) listedDirs() (dirs []string) {
+	switch {
+	case c.name == "ls-tree" && c.reach == noDirectories:
+		words := operands(c.args)
+		if len(words) < 2 || slices.ContainsFunc(c.args, takesNextWord) {
+			words = append(words, ".")
+		}
+		for _, word := range words {
+			if hasOption(c.args, "--full-tree") {
+				word = absolute(word)
+			}
+			dirs = append(dirs, c.pathsOf(word)...)
+		}
+	case c.name != "show" && c.name != "cat-file":
+		return nil
+	}
+	for _, word := range operands(c.args) {
+		if strings.HasSuffix(word, ":") || strings.HasSuffix(word, "^{tree}") || word == "tree" {
+			dirs = append(dirs, "")
+		} else if strings.Contains(word, ":") {
+			dirs = append(dirs, c.pathsOf(word)...)
+		}
+	}
+	return dirs
+}
+
+// rehearsalVariable is set for a git whose output nobody sees.
+const rehearsalVariable = "BRANCHYARD_GIT_REHEARSAL"
+
+// rehearse runs the command unseen until the repository has caught up with every file that it shows, and returns the
+// last reply to the request. It is for an attempt that must not lose, which holds a file from its first read.
+func (c *command) rehearse(args []string, request *gitcall.Request) (*gitcall.Reply, error) {
+	if c.name == "format-patch" { // it would leave files
+		args = slices.Concat(args[:len(args)-len(c.args)], []string{"--stdout"}, c.args)
+	}
+	for {
+		rehearsal := exec.Command(confine.BinaryDir+"/branchyard", args...)
+		rehearsal.Args[0], rehearsal.Env = "git", append(os.Environ(), rehearsalVariable+"=1")
+		_ = rehearsal.Run() // it fails at a file that has changed, and any other failure will come again
+		again, err := c.worker.call(gitcall.Open, request)
+		if err != nil || !again.Outdated {
+			return again, err
+		}
+	}
+}
