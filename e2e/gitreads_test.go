@@ -65,9 +65,9 @@ func TestGitShowsNoFileThatTheRunHasSeenChange(t *testing.T) {
 
 func TestASixthAttemptIsShownCurrentFilesByGit(t *testing.T) {
 	c := up(t, "--workers", "1")
-	c.put("dir/f", "old\n")
+	c.put("dir/f", "old\n", "names/0", "")
 	c.ok("run", "--detach", "--id", "last", "--", "sh", "-ec", `n=$BRANCHYARD_ATTEMPT; git status >&2
-		[ $n = 6 ] || rg --files >/dev/null
+		[ $n = 6 ] || rg --files names >/dev/null
 		echo ready $n; until [ -e /cache/go-$n ]; do sleep 0.02; done; git log -1 -p -- dir > seen`)
 	for n := 1; n <= 6; n++ {
 		c.awaitOutput("last", fmt.Sprint("ready ", n))

@@ -60,6 +60,19 @@ func (c *cluster) credentialsOf(node string) pki.Credentials {
 	return succeeds(identity.ReadSettings(filepath.Join(c.dir, "nodes", node+".json")))(c.t).Credentials
 }
 
+func TestTheFirstWorkerCanBeRemovedOnceAnotherHasJoined(t *testing.T) {
+	c := upSmall(t)
+	contains(t, c.exits(1, "node", "remove", "worker-1").stderr, "the only worker")
+	_, joined := c.join(strings.TrimSpace(c.ok("node", "token")), t.TempDir())
+	c.ok("node", "remove", "worker-1")
+	contains(t, c.try("node", "remove", joined).stderr, "the only worker")
+	c.ok("down")
+	c.ok("up")
+	if got := c.run("echo hello > greeting"); got.Worker != joined || got.Version == 0 {
+		t.Errorf("a run ended %v", got)
+	}
+}
+
 func TestWorkersJoinWithATokenAndAreForgotten(t *testing.T) {
 	c := up(t, "--workers", "1")
 	token, cache := strings.TrimSpace(c.ok("node", "token")), t.TempDir()

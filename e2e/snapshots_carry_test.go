@@ -126,6 +126,7 @@ func TestNoRunStartsFromASnapshotOnAnOlderWorker(t *testing.T) {
 	c.ok("node", "start", "gateway-1")
 	for _, flag := range []string{"--no-queue", "--queue"} {
 		contains(t, c.exits(1, "run", flag, "--from", "snap-1-2", "--", "true").stderr, "older version")
+		contains(t, c.exits(1, "run", flag, "--auto-apply", "--check", "false", "--", "true").stderr, "older version")
 	}
 }
 
@@ -140,4 +141,16 @@ func TestNoSnapshotIsTakenBesideAnOlderWorker(t *testing.T) {
 	contains(t, c.sh("branchyard snapshot 2>&1 || true"), "worker-2 has an older version")
 	c.ok("node", "start", "worker-2")
 	contains(t, c.sh("branchyard snapshot"), "snap-")
+
+	c.ok("node", "stop", "worker-2")
+	late := old.command(t.Context(), "node", "start", "worker-2")
+	if err := late.Start(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the older worker is refused", func() bool {
+		return strings.Contains(c.try("status").stdout, "older version than every node")
+	})
+	_ = late.Process.Kill() // it would wait for the worker to serve
+	_ = late.Wait()
+	c.ok("node", "stop", "--kill", "worker-2")
 }

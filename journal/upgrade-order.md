@@ -22,3 +22,17 @@ that rewrite and rename files. A follower is paused while the leader hands over,
 with workers upgraded before sequencers both fail. Reading found one: the release's command line cannot change a new group of sequencers, since it does not name the membership that it saw.
 
 **Not tried:** other faults during an upgrade, and a cluster large enough for gateways to relay workers' calls.
+
+## Keeping new requests from old workers
+
+Gateways refused `--from` while they knew of an old node, and the leader refused a snapshot. But a worker of 0.3 that started
+afterwards was accepted, and could be given an `apply` or a restart. It would have landed a snapshot's effects a second time.
+`--auto-apply` had no gate at all, so an old worker would have committed without running its check.
+
+| option | verdict |
+| --- | --- |
+| a new call number, which old workers reject | On paper: a gateway cannot tell which `apply` needs it without fetching the kept changes, and an old gateway would not use it |
+| a check at each place that hands a run over | That was the design, and it had missed two |
+| **once every node is new, the leader registers no old one** | Chosen. It needs no stored state, and "all are upgraded" stays true however stale the copy that says so |
+
+The price is that the last node's upgrade cannot be undone. A test fails for any new field of a run that has no gate.

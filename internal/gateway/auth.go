@@ -22,6 +22,7 @@ type roster struct {
 	config  *pb.Config
 	tenants map[string]*api.Tenant
 	tokens  map[string]*api.Tenant // by hash
+	older   []string               // see olderNodes
 	// See indexForQueue.
 	schedulers []*pb.Node
 	window     int
@@ -29,6 +30,7 @@ type roster struct {
 
 func newRoster(config *pb.Config) *roster {
 	r := &roster{config: config, tenants: map[string]*api.Tenant{}, tokens: map[string]*api.Tenant{}}
+	r.older = olderNodes(config)
 	r.indexForQueue()
 	for _, tenant := range config.Tenants {
 		r.tenants[tenant.Name] = tenant

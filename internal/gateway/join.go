@@ -68,16 +68,6 @@ func (g *gateway) ChangeTrust(ctx context.Context, request *api.ChangeTrustReque
 	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, "the cluster's trust"), &pb.Configure{Trust: request.Change})
 }
 
-// checkUpgraded fails while any node is of release 0.3.
-func (r *roster) checkUpgraded() error {
-	for _, n := range r.config.Nodes {
-		if !n.KnowsTrust {
-			return failure(connect.CodeFailedPrecondition, "%s has an older version: upgrade or remove it first", n.Name)
-		}
-	}
-	return nil
-}
-
 // dropDepartedWorkers keeps the pool of connections from growing as workers come and go.
 func (g *gateway) dropDepartedWorkers(previous, next *pb.Config) {
 	used := make(map[string]bool, len(next.Nodes))

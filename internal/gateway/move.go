@@ -10,8 +10,9 @@ import (
 
 // move serves workerapi.Move. The leader lets no worker but the run's own give it away, and starts no run this way.
 func (g *gateway) move(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
+	tried := append([]string{request.LostWorker}, g.currentRoster().older...)
 	switch {
-	case !g.placer.hasOther(time.Now(), request.LostWorker):
+	case !g.placer.hasOther(time.Now(), tried...):
 		return &pb.Executed{Status: pb.Response_FENCED, Error: "no other worker is up"}, nil
 	case request.Move == nil:
 		return &pb.Executed{}, nil
@@ -22,7 +23,7 @@ func (g *gateway) move(ctx context.Context, request *pb.Execute) (*pb.Executed, 
 	e.Request = pb.Execute{
 		Spec: request.Spec, Move: request.Move, ConfigEpoch: request.ConfigEpoch, Restart: true, Detach: true,
 	}
-	for tried := []string{request.LostWorker}; ; { // others may be stopping too
+	for { // others may be stopping too
 		executed, err := e.send(ctx, &e.Request, tried...)
 		if executed.GetStatus() != pb.Response_FENCED {
 			return executed, err

@@ -111,12 +111,4 @@ func checkLimits(spec *api.RunSpec, tenant *api.Tenant) error {
 	return nil
 }
 
-// checkSnapshot waits for the whole cluster's upgrade. An older worker would land the run without the snapshot's work.
-func (r *roster) checkSnapshot(spec *api.RunSpec) error {
-	if spec.FromSnapshot == "" && !spec.Resume {
-		return nil
-	}
-	return r.checkUpgraded()
-}
-
 func hasNUL(text string) bool { return strings.IndexByte(text, 0) >= 0 }

@@ -185,7 +185,9 @@ func removeNode(c cli.Call) error {
 		return removeJoined(c, err)
 	}
 	if len(cluster.WithRole(member.Role)) == 1 {
-		return fmt.Errorf("%s is the only %s: add another first", member.Name, member.Role)
+		if err := checkOtherJoined(c, member); err != nil {
+			return err
+		}
 	}
 	stop := func(string) error { return nil }
 	if cluster.Local {
@@ -216,6 +218,20 @@ func removeNode(c cli.Call) error {
 		cluster.Retired = append(cluster.Retired, member.Name)
 		return nil
 	})
+}
+
+// checkOtherJoined fails unless the cluster has another node of the member's role, which its folder does not list.
+func checkOtherJoined(c cli.Call, member identity.Member) error {
+	status, err := c.Cluster.Status(c.Context())
+	if err != nil {
+		return err
+	}
+	for _, n := range status.Nodes {
+		if n.Role == member.Role && pki.IsJoinedName(n.Name) && n.State == "up" {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is the only %s: add another first", member.Name, member.Role)
 }
 
 // removeJoined removes a worker that is not in the cluster's folder, or returns unknown.

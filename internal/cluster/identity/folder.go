@@ -161,7 +161,8 @@ func (c *Cluster) check() error {
 		return fmt.Errorf("a cluster has 1 to 1024 shards, not %d", c.Shards)
 	}
 	for _, role := range Roles {
-		if len(c.WithRole(role)) == 0 {
+		mayHaveJoined := role == Worker && len(c.Retired) > 0 // the folder lists none that joined with a token
+		if len(c.WithRole(role)) == 0 && !mayHaveJoined {
 			return fmt.Errorf("a cluster needs at least one %s", role)
 		}
 	}

@@ -81,20 +81,6 @@ func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
 	return rm.scheduler.started(r)
 }
 
-// checkSnapshotAllowed rejects the run that would store a snapshot while any worker is of release 0.3, even one that is
-// down. That worker could land the snapshot's effects without the marker that keeps them from landing again.
-func (s *State) checkSnapshotAllowed(accept *pb.Accept) error {
-	if !accept.NeedsBytes { // only such a run sets it
-		return nil
-	}
-	for _, node := range s.config.Nodes {
-		if node.Role == roleWorker && !node.KnowsTrust {
-			return fmt.Errorf("%s has an older version: upgrade or remove it first", node.Name)
-		}
-	}
-	return nil
-}
-
 // checkEnding accepts no ending, or one that finish will.
 func checkEnding(ending *api.Receipt) error {
 	if ending == nil {

@@ -96,6 +96,8 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))
 	case known == nil && len(s.nodes) >= maxNodes:
 		return invalid(fmt.Errorf("a cluster may have at most %d nodes: remove some that are gone", maxNodes))
+	case fresh && s.undoesUpgrade(node):
+		return invalid(fmt.Errorf("%s has an older version than every node of the cluster: upgrade it", node.Name))
 	case fresh:
 		if !nm.loseRunsOf(known, "restarted") {
 			nm.health.monitor.Restarted(node.Name)
@@ -106,6 +108,7 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	draining := node.Draining || known.GetDraining() && (!fresh || node.Role == roleStore)
 	node = node.CloneVT()
 	node.Lost, node.Draining = false, draining
+	node.Stopping = node.Role == roleWorker && (beat.Stopping || !fresh && known.Stopping)
 	node.Stall, node.Excluded = known.GetStall(), known.GetExcluded()
 	if !node.EqualVT(known) {
 		nm.reconfigure(&pb.Reconfigured{SetNode: node})
@@ -199,7 +202,7 @@ func (nm *nodeManager) loseRunsOf(node *pb.Node, what string) bool {
 		return false
 	}
 	runs := nm.state.runs.on(node.Name)
-	withNotice := node.Role == roleWorker && nm.members[node.Name].heartbeat.GetStopping()
+	withNotice := node.Role == roleWorker && node.Stopping
 	for _, r := range runs {
 		nm.loseWorker(r, what, withNotice)
 	}

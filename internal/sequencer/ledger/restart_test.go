@@ -223,6 +223,22 @@ func TestALossWithNoticeUsesUpNoRestart(t *testing.T) {
 	same(t, c.reason("endless"), api.ReasonWorkerLost)
 }
 
+func TestAWorkersNoticeOutlivesTheLeader(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.startRestartable("a", 0)
+	for _, beat := range c.beats {
+		beat.Stopping = beat.Node.Name == "w"
+	}
+	c.pass(2 * time.Second)
+	c.stop("w")
+	c.failOver()
+	c.rebootWorker()
+	c.restart("a")
+	c.rebootWorker() // with no notice, which uses the one restart
+	receipt := c.restart("a").submit(nil, create("x")).commits()
+	same(t, fmt.Sprint(receipt.Interruptions, receipt.LostWorkers), "1 2")
+}
+
 func TestNoOlderWorkerRestartsARunThatTookASnapshot(t *testing.T) {
 	for _, upgraded := range []bool{false, true} {
 		c := newCluster(t, Options{})

@@ -258,7 +258,9 @@ type Node struct {
 	// Of its certificate.
 	Generation uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
 	// It keeps and obeys Config.trust. Nodes of release 0.3 do not.
-	KnowsTrust    bool `protobuf:"varint,32,opt,name=knows_trust,json=knowsTrust,proto3" json:"knows_trust,omitempty"`
+	KnowsTrust bool `protobuf:"varint,32,opt,name=knows_trust,json=knowsTrust,proto3" json:"knows_trust,omitempty"`
+	// A worker that has been told to stop. The leader sets it, so that the next leader knows too.
+	Stopping      bool `protobuf:"varint,33,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,13 @@ func (x *Node) GetGeneration() uint32 {
 func (x *Node) GetKnowsTrust() bool {
 	if x != nil {
 		return x.KnowsTrust
+	}
+	return false
+}
+
+func (x *Node) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -551,7 +560,7 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aremoved\x18\x02 \x03(\tR\aremoved\x12+\n" +
 	"\x11oldest_generation\x18\x03 \x01(\rR\x10oldestGeneration\x122\n" +
-	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\"\xa6\x03\n" +
+	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\"\xc2\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -571,7 +580,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"generation\x18\x1f \x01(\rR\n" +
 	"generation\x12\x1f\n" +
 	"\vknows_trust\x18  \x01(\bR\n" +
-	"knowsTrust\"W\n" +
+	"knowsTrust\x12\x1a\n" +
+	"\bstopping\x18! \x01(\bR\bstopping\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +

@@ -144,6 +144,7 @@ func (m *Node) CloneVT() *Node {
 	r.Joined = m.Joined
 	r.Generation = m.Generation
 	r.KnowsTrust = m.KnowsTrust
+	r.Stopping = m.Stopping
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -437,6 +438,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.KnowsTrust != that.KnowsTrust {
+		return false
+	}
+	if this.Stopping != that.Stopping {
 		return false
 	}
 	if this.Schedules != that.Schedules {
@@ -794,6 +798,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Stopping {
+		i--
+		if m.Stopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.KnowsTrust {
 		i--
@@ -1198,6 +1214,9 @@ func (m *Node) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.KnowsTrust {
+		n += 3
+	}
+	if m.Stopping {
 		n += 3
 	}
 	if m.Schedules {
@@ -2187,6 +2206,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnowsTrust = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)
@@ -3490,6 +3529,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KnowsTrust = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
-	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
 // What git shows of a file or a directory is a read of it, whichever commit it comes from. A file's is recorded where
@@ -77,7 +76,7 @@ func (c *call) readNames() (found bool, files []string, err error) {
 		found = true
 		for _, hit := range hits {
 			if c.ShowsIDs && hit.Kind != agent.HitDirectory {
-				files = append(files, keys.Child(query.Path, hit.Path))
+				files = append(files, hit.Path)
 			}
 		}
 	}
