@@ -68,7 +68,8 @@ func TestASixthAttemptIsShownCurrentFilesByGit(t *testing.T) {
 	c.put("dir/f", "old\n", "names/0", "")
 	c.ok("run", "--detach", "--id", "last", "--", "sh", "-ec", `n=$BRANCHYARD_ATTEMPT; git status >&2
 		[ $n = 6 ] || rg --files names >/dev/null
-		echo ready $n; until [ -e /cache/go-$n ]; do sleep 0.02; done; git log -1 -p -- dir > seen`)
+		echo ready $n; until [ -e /cache/go-$n ]; do sleep 0.02; done
+		if [ $n = 6 ]; then git log -1 -p -- dir; fi > seen`)
 	for n := 1; n <= 6; n++ {
 		c.awaitOutput("last", fmt.Sprint("ready ", n))
 		if n < 6 {
