@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-
-	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 // adviceAfterRace has runs race on a file until one has lost. It returns the dashboard's words, and its lines for the policy.
@@ -74,12 +72,25 @@ func TestFollowingAdviceKeepsAFileRightAndChecked(t *testing.T) {
 	}
 }
 
-func TestKnownAdviceCannotSeeALimitThatNoRunHasReached(t *testing.T) {
-	c := up(t)
+// No race shows the limit, since no run has reached it when the advice is given.
+func TestFollowingAdviceKeepsALimitThatNoRunHadReached(t *testing.T) {
 	const script = `[ $(stat -c %s limited) -ge 1000 ] || echo $0 >> limited`
-	words, policy := adviceAfterRace(c, c.dashboard(), "limited", "none\n", script)
-	if policy != "" {
-		contains(t, words, "stop adding at some limit")
+	c := up(t)
+	b := c.dashboard()
+	adviceAfterRace(c, b, "limited", "none\n", script)
+	flag := b.text("[id='path-limited'] .advice code")
+
+	c.put("limited", strings.Repeat("\n", 996))
+	ids := []string{"1", "2", "3", "4"}
+	for _, id := range ids {
+		c.ok("run", "--detach", "--id", id, flag, "--", "sh", "-c", script+"; sleep 0.5", id)
 	}
-	known.Issue(t, policy == "", "it advises:", words)
+	for _, id := range ids {
+		if receipt := c.receipt(id); receipt.Outcome != "committed" || receipt.ConflictAborts > 0 {
+			t.Errorf("with %s, a run ended %v", flag, receipt)
+		}
+	}
+	if size := len(c.ok("cat", "limited")); size != 1000 {
+		t.Errorf("with %s, runs that stop at 1,000 bytes left %d", flag, size)
+	}
 }

@@ -69,3 +69,18 @@ as lines to add at the end of the policy. Those keep the file's `check` and `rea
 A rule lands what a run first wrote, where a conflict would have let it think again. So the dashboard compares each lost attempt with
 the run's last. It offers no rule if a run then wrote something else, or left the file alone. `append` and `changelog` merge any
 two additions, so it offers them only once it has seen a run whose addition did not depend on the winner's. For `append`, that run must also not have read the file.
+
+## What no race can show
+
+`[ $(stat -c %s f) -ge 1000 ] || echo x >> f` was advised `append`, which lets the file pass its limit. Below the limit, that agent
+makes the same edits as one that has none, so no test of past races can tell them apart. The same holds for `lines` and `keys`, as with
+"turn my flag on unless three are on".
+
+| option | verdict |
+| --- | --- |
+| offer a rule only for runs that learnt nothing of the file | On paper: the kernel gets the size with every lookup, so the mount cannot tell `stat` from `open`. And `sed -i` on a changelog always reads it |
+| add a `check` that bounds the file to the sizes seen | On paper: every later addition would fail it |
+| **advise `--reserve`, and put the rule behind a question** | Chosen. A reservation excuses no read, so it is safe for any agent |
+
+With the advised flag, four such agents at 996 bytes leave exactly 1,000, with no abort. The price is that they run one at a time.
+A rule is still the operator's declaration, and is wrong if they answer the question wrongly.

@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 const (
@@ -18,8 +19,14 @@ const (
 	adviceLife   = 30 * time.Second
 )
 
-// An advice is a sentence, and what to add to the policy if that would help.
-type advice struct{ Text, Policy string }
+// An advice says what would help a contended path.
+type advice struct {
+	// Flags are those of `run` that end a file's conflicts. They are safe whatever the runs do.
+	Flags string
+	Text  string
+	// Policy declares that the edits commute. Races can disprove that, but only the operator can know it.
+	Policy string
+}
 
 // An adviser fetches the edits that conflicted, and remembers for a while what it made of them.
 type adviser struct {
@@ -112,8 +119,14 @@ func (a *adviser) workOut(ctx context.Context, row contention, sample []int, cur
 	if len(races) == 0 {
 		return adviceWithoutEdits(path), nil
 	}
-	return adviceFor(path, races, rules.Lookup(path), settled), nil
+	found := adviceFor(path, races, rules.Lookup(path), settled)
+	if found.Policy != "" {
+		found.Flags = summary.ShellWords([]string{"--reserve=" + globEscaper.Replace(path)})
+	}
+	return found, nil
 }
+
+var globEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, "{", `\{`, "}", `\}`)
 
 // edit returns what a run or a version did to one file, or nil if the viewer can see no such change.
 func (a *adviser) edit(ctx context.Context, request *api.DiffRequest) (found *api.FileDiff, err error) {

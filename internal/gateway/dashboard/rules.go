@@ -59,10 +59,7 @@ func adviceFor(file string, races []race, has policy.Match, settled bool) advice
 	if has.Rule.Kind != merge.None && has.Rule.Kind != best.Kind {
 		text += fmt.Sprintf(". It takes the place of this file's rule %q", has.Rule.Kind)
 	}
-	if mergesAtOnePlace(best) && has.Rule.Kind != best.Kind {
-		text += ". It lands every addition, so do not use it if runs stop adding at some limit"
-	}
-	return advice{text + ".", declare(file, best, has.Check, has.Tolerate || readers)}
+	return advice{Text: text + ".", Policy: declare(file, best, has.Check, has.Tolerate || readers)}
 }
 
 // candidates returns the rules worth trying on a file. Of equally good ones, the earlier is to be preferred.
