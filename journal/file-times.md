@@ -31,7 +31,7 @@ drags every later write along.
 
 ## The design
 
-A commit's files are stored with the worker's clock, a nanosecond apart in the order of their writes. That is moved past the files that
+A commit's files are stored with the worker's clock, 2 ns apart in the order of their writes. That is moved past the files that
 they replace, and into the next second at the same size, up to a minute ahead. Nobody waits, and the leader copies the number.
 
 The order comes from versions. A branch remembers the times that it has shown for each version, in a B-tree, and moves a file's time only
@@ -50,12 +50,34 @@ At first, a time that was moved forward kept the clock's last five digits. Two w
 | --- | --- |
 | the run's serial in the nanoseconds | On paper: a run writes a path many times, and a write that must follow within a millisecond has no room for a serial |
 | the version | On paper: a branch's writes have none yet. For merged edits a store could add a nanosecond, but replicas of two releases would then differ |
-| a table on each worker of the times that it has given out | On paper: that is by construction for writes that share a cache, but not against other workers' commits, and it grows with every write |
+| a table on each worker of the times that it has given out | Rejected on paper, since it grows with every write. That was wrong: see the next section |
 | whole seconds everywhere | On paper: a busy file would never come back to the clock, and each writer with a slow clock would add a second. A write just after a commit would be in the future |
 | **whole seconds for a rewrite of the same size, and for a branch's write that must follow a time over 10 ms ahead** | chosen |
 
 Whole seconds keep all nine digits. The price is that such a file is up to a second further ahead. `TestWritersWithinASecondOfEachOtherGetDifferentTimes`
 gives 10,000 writers clocks that agree in their last five digits. Before, the second one already got the first one's time. Now all differ.
+
+## By construction
+
+Two branches that wrote within 10 ms of a file's time still met once in 100,000, and with a coarse clock far more often. Two things end that.
+
+- **A worker issues each write's time once.** Past times need no table, only a floor. A B-tree holds those still in the future, and empties as the
+  clock passes them. That takes 22 ns a write, or 234 ns with 100,000 in the tree. It is bounded at a million, and lost when the worker restarts.
+- **Writes are odd, and stored times even.** So a write never meets a commit's time, whichever worker made that. Times that 0.3 stored may be odd.
+
+A test gives 20 branches a clock that ticks in milliseconds and goes back. All 20,000 writes differ.
+
+## What is left to chance
+
+| two contents at one path | equal once in |
+| --- | --- |
+| edits that merge, or a file that is deleted and made again, with clocks within a second of each other | 500 million |
+| edits that merge into a file which is in the future, at another size or a minute ahead | 50,000 |
+| a time that a view has moved, and another that lies within D of it | about D in nanoseconds, halved |
+
+The first two could be closed by a leader that knows each file's last time. That puts times back in the ledger, and for deleted paths too.
+A store could add 2 ns to a merged edit, but replicas of two releases would then differ during an upgrade.
+The last is the price of showing the order: ruling it out needs every time that the worker has shown for a path, for as long as a cache may remember one.
 
 ## Figures
 
@@ -71,7 +93,6 @@ The second build had other changes too. None of them was meant to affect the tim
 
 ## What it does not give
 
-- Times come from clocks that count nanoseconds. Two writes to one path on different branches could read the same one. Nothing rules that out but [chance](../docs/sandbox.md#when-two-times-can-be-equal).
 - The whole second is shared by two branches that write at once, by edits that merge at once, and by rewrites of a file that is a minute ahead.
   So it is by a file that was moved for the order's sake. 0.3 had no limit of a minute for whole files, and could put one years ahead.
 - Two agents that keep `make`'s outputs in one folder of `/cache` get each other's, as two checkouts would. [Checks do not](caches-for-checks.md).

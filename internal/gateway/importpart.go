@@ -229,7 +229,7 @@ func mutationOf(file *uploaded, old *pb.Entry, oldHash []byte, now int64) *pb.Mu
 	if exists && old.Mode == file.mode && bytes.Equal(oldHash, body.Sha256) {
 		return nil
 	}
-	mtime := filetime.Replacing(now, old, file.size)
+	mtime := filetime.Stored(filetime.Replacing(now, old, file.size))
 	retypes := exists && (old.Mode^file.mode)&syscall.S_IFMT != 0
 	return &pb.Mutation{Op: pb.Mutation_PUT_FILE, Key: file.path, Creates: !exists, Retypes: retypes, Mode: file.mode, MtimeNs: mtime, Body: body}
 }

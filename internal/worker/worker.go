@@ -27,6 +27,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/images"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -103,6 +104,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
 	w.host.Lengths = new(lifecycle.AttemptLengths)
+	w.host.WriteTimes = &filetime.Issuer{}
 	w.host.GitCache = gitrepo.NewCache(cacheBytes(memoryBytes) / 8)
 	w.host.Invalidations = newInvalidations(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)

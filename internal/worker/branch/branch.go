@@ -25,6 +25,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/search"
@@ -55,6 +56,8 @@ type Options struct {
 	Tenants map[string]*api.Tenant
 	// UsesMailbox, if set, hears of each of Effects.OwnMailboxes when it is first used.
 	UsesMailbox func(ctx context.Context, name string) error
+	// WriteTimes, if set, is shared by all the branches of a worker.
+	WriteTimes *filetime.Issuer
 	// Resumes says that the branch will be loaded from a saved one, which may be older than the leader remembers.
 	Resumes bool
 	// DryRun says that the branch will not be submitted.

@@ -23,6 +23,7 @@ func (b *Branch) stamp(f *file) {
 	}
 	b.times.lastWritten = f
 	b.times.writes++
+	b.times.Issuer = b.options.WriteTimes
 	f.revision = b.times.writes
 	f.writtenNs = b.times.Write(b.world.Now().UnixNano(), b.version)
 }
@@ -76,7 +77,7 @@ func (b *Branch) inTimeOrder(entries []*entry) []int {
 	return order
 }
 
-// stampEffects gives the written files the times that they are stored with: from now on, a nanosecond apart,
+// stampEffects gives the written files the times that they are stored with: from now on, a step apart,
 // in the order of their writes.
 func (s *sealer) stampEffects() {
 	now := s.world.Now().UnixNano()
@@ -91,7 +92,7 @@ func (s *sealer) stampEffects() {
 	}
 	slices.SortStableFunc(written, byTime)
 	for i, m := range written {
-		m.MtimeNs = first + int64(i)
+		m.MtimeNs = filetime.Stored(first) + int64(i)*filetime.Step
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -50,6 +51,8 @@ type Host struct {
 	Searches Searches
 	// Without GitCache, a branch has no git repository.
 	GitCache *gitrepo.Cache
+	// Without WriteTimes, only the clock keeps the times of two branches apart.
+	WriteTimes *filetime.Issuer
 	// Without Lengths, no acceptance is deferred.
 	Lengths *AttemptLengths
 	// Without Admission, no attempt is interrupted.

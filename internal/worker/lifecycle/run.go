@@ -313,6 +313,7 @@ func (w world) Settings() *branch.Settings {
 
 func (r *Run) branchOptions(version uint64) branch.Options {
 	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.unbound()}
+	options.WriteTimes = r.host.WriteTimes
 	options.RunsChecks = r.NeedsSandbox() && !r.dry()
 	if len(r.spec.Command) > 0 { // other runs are too short to need it
 		options.UsesMailbox = r.announceMailbox

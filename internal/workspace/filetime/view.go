@@ -27,6 +27,9 @@ const (
 // differed, if its commit was overtaken on the way to the log, or if quick rewrites put a file ahead of the clock. It
 // is then moved, in this view only. The zero View is ready to use.
 type View struct {
+	// Issuer, if set, keeps the times of writes apart from those of other views.
+	Issuer *Issuer
+
 	// spans has what was shown of each commit, by version.
 	spans btree.Map[uint64, span]
 	// latest is the latest time so far, and lead how far the branch's writes are ahead of the clock.
@@ -132,8 +135,10 @@ func writeAfter(now, ns int64) int64 {
 	return secondsAfter(now, ns)
 }
 
-// advance moves the branch's clock forward to ns, which it returns. Later writes follow it.
+// advance moves the branch's clock forward to ns, and returns the first time from there that no other write has.
+// Later writes follow it.
 func (v *View) advance(now, ns int64) int64 {
-	v.latest, v.lead = max(v.latest, ns), max(v.lead, ns-now)
-	return ns
+	issued := v.Issuer.issue(now, ns)
+	v.latest, v.lead = max(v.latest, issued), max(v.lead, ns-now)
+	return issued
 }
