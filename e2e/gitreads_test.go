@@ -26,6 +26,8 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 	for _, look := range [][2]string{
 		{"git show", "d/e/g.go"},
 		{"git log -p v1..HEAD", "a/b/f"}, // which is still as the imported pack has it
+		{"git log -p -- a top", "a/b/f"},
+		{"git log -p --invert-grep --grep top", "d/f"},
 		{"git diff v1 HEAD", "d/f"},
 		{"git format-patch --stdout v1", "far/x/y/f"},
 		{"git log --oneline -u", "late/in/f"},

@@ -49,7 +49,7 @@ func gitFiles(t *testing.T) (files [3][]byte, ids []string) {
 
 func TestEveryObjectOfAPackHasItsID(t *testing.T) {
 	files, ids := gitFiles(t)
-	pack := Pack{Data: bytes.NewReader(files[0]), Index: bytes.NewReader(files[1])}
+	pack := Pack{Data: bytes.NewReader(files[0]), Index: bytes.NewReader(files[1]), Recent: everyOther{}}
 	for _, text := range ids {
 		id, _ := ParseID(text)
 		offset, _ := pack.Find(id)
@@ -78,7 +78,7 @@ func TestDamagedFilesStayWithinTheLimit(t *testing.T) {
 				files[i][rapid.IntRange(0, len(files[i])-1).Draw(t, "at")] = rapid.Byte().Draw(t, "byte")
 			}
 		}
-		pack := Pack{Data: bytes.NewReader(files[0]), Index: bytes.NewReader(files[1])}
+		pack := Pack{Data: bytes.NewReader(files[0]), Index: bytes.NewReader(files[1]), Recent: everyOther{}}
 		id, _ := ParseID(rapid.SampledFrom(ids).Draw(t, "id"))
 		offset, _ := pack.Find(id)
 		_, content, _ := pack.Read(offset, 1000)
@@ -87,4 +87,15 @@ func TestDamagedFilesStayWithinTheLimit(t *testing.T) {
 			t.Fatalf("got %d bytes and %d entries", len(content), len(entries))
 		}
 	})
+}
+
+// everyOther keeps the objects at even offsets.
+type everyOther map[int64][2]string
+
+func (e everyOther) Get(offset int64) (string, []byte) { return e[offset][0], []byte(e[offset][1]) }
+
+func (e everyOther) Put(offset int64, kind string, content []byte) {
+	if offset%2 == 0 {
+		e[offset] = [2]string{kind, string(content)}
+	}
 }

@@ -6,12 +6,23 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
+	"slices"
 	"sort"
 )
 
 // A Pack is a pack of under 2 GiB with an index of version 2, as in gitformat-pack(5). Its deltas name their bases
 // by offset.
-type Pack struct{ Index, Data io.ReaderAt }
+type Pack struct {
+	Index, Data io.ReaderAt
+	Recent      ObjectCache
+}
+
+// An ObjectCache keeps some of a pack's objects by offset, so that a chain of deltas is not applied for each of them.
+type ObjectCache interface {
+	// Get returns no kind if it lacks the object.
+	Get(offset int64) (kind string, content []byte)
+	Put(offset int64, kind string, content []byte)
+}
 
 const (
 	fanOutAt, namesAt = 8, 8 + 256*4
@@ -78,24 +89,35 @@ func (p Pack) Find(id ID) (int64, error) {
 
 // Read returns the object at an offset. It, and all its deltas together, may each have limit bytes.
 func (p Pack) Read(offset, limit int64) (kind string, content []byte, err error) {
-	var deltas [][]byte
+	type delta struct {
+		offset int64
+		data   []byte
+	}
+	var deltas []delta
 	for room := limit; ; room -= int64(len(content)) {
+		if kind, content = p.Recent.Get(offset); kind != "" {
+			break
+		}
 		var distance int64
 		if kind, distance, content, err = p.readRecord(offset, room); err != nil {
 			return "", nil, err
 		}
 		if kind != "" {
+			p.Recent.Put(offset, kind, content)
 			break
 		}
 		if distance <= 0 || distance > offset || len(deltas) == maxDeltaDepth {
 			return "", nil, ErrMalformed
 		}
-		deltas, offset = append(deltas, content), offset-distance
+		deltas, offset = append(deltas, delta{offset, content}), offset-distance
 	}
-	for i := len(deltas) - 1; i >= 0 && err == nil; i-- {
-		content, err = applyDelta(content, deltas[i], limit)
+	for _, next := range slices.Backward(deltas) {
+		if content, err = applyDelta(content, next.data, limit); err != nil {
+			return "", nil, err
+		}
+		p.Recent.Put(next.offset, kind, content)
 	}
-	return kind, content, err
+	return kind, content, nil
 }
 
 // readRecord returns an object's kind and content, or a delta and how far before it its base is.

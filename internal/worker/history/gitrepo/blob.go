@@ -22,13 +22,13 @@ const (
 	lookupBatch = 256
 )
 
-// A Cache is shared by a worker's repositories. It holds the ids of files, and parts of imported packs.
+// A Cache is shared by a worker's repositories. It holds the ids of files, and parts and objects of imported packs.
 type Cache struct {
 	mu     sync.Mutex
 	values *cache.Cache[cacheKey, []byte]
 }
 
-// A cacheKey is a path and the version that wrote it, or the context key of a part of a pack.
+// A cacheKey is a path and the version that wrote it, the context key of a part of a pack, or a pack and an offset.
 type cacheKey struct {
 	space   pb.Space
 	name    string

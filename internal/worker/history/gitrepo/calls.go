@@ -64,7 +64,7 @@ func (c *call) open() error {
 	if c.ReadsPaths {
 		named = c.Paths
 	}
-	if c.FollowsFiles {
+	if c.FollowsFiles || c.ShowsContent && c.Checkout == nil && !c.Nested {
 		c.ReadHistory()
 	}
 	c.reply.Outdated = c.outdated.Swap(false)

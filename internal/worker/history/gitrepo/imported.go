@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"maps"
@@ -41,7 +42,8 @@ func (r *Repository) openImported(version uint64) (*imported, error) {
 		}
 		data, index := importedFile{r, pack.Data, version}, importedFile{r, pack.Index, version}
 		history.files[pack.Data.Name], history.files[pack.Index.Name] = data, index
-		history.packs = append(history.packs, gitformat.Pack{Data: data, Index: index})
+		recent := packObjects{r.Cache, pack.Data.Name}
+		history.packs = append(history.packs, gitformat.Pack{Data: data, Index: index, Recent: recent})
 		history.revisions = append(history.revisions, revision)
 	}
 	r.objects.mu.Lock()
@@ -168,4 +170,23 @@ func (f importedFile) part(key string) ([]byte, error) {
 		f.r.Cache.put(cached, part)
 	}
 	return part, err
+}
+
+// packObjects is a gitformat.ObjectCache for the small objects of one pack.
+type packObjects struct {
+	cache *Cache
+	name  string
+}
+
+func (p packObjects) Get(offset int64) (string, []byte) {
+	object, _ := p.cache.get(cacheKey{pb.Space_CONTEXT, p.name, uint64(offset)})
+	kind, content, _ := bytes.Cut(object, []byte(" "))
+	return string(kind), content
+}
+
+func (p packObjects) Put(offset int64, kind string, content []byte) {
+	const largest = 1 << 20
+	if len(content) <= largest {
+		p.cache.put(cacheKey{pb.Space_CONTEXT, p.name, uint64(offset)}, append([]byte(kind+" "), content...))
+	}
 }

@@ -24,6 +24,7 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 		return fmt.Errorf("this git %s does not work in %s, which is a Branchyard branch: %s",
 			c.name, confine.Workspace, c.refusal)
 	}
+	c.onlyNamed = c.onlyNamed || c.logsNamedFiles(request.Paths)
 	if err := c.setEnvironment(); err != nil {
 		return err
 	}

@@ -23,16 +23,41 @@ const logOptions = `--abbrev --abbrev-commit --after --all --all-match --ancestr
 	--reverse --shortstat --simplify-by-decoration --since --skip --source --stat --summary --tags --topo-order --until
 	-E -F -P -e -i -ns -s -sn -sne -z`
 
-// listsOnlyCommits reports whether git log, or one of its kind, says no more than which commits changed which files.
-func listsOnlyCommits(args []string) bool {
-	known := strings.Fields(logOptions)
+// patchOptions show the content of no file but those that the pathspecs match.
+const patchOptions = "--ignore-all-space --patch --unified --word-diff -U -p -u -w"
+
+// hasOnly reports whether every option is a count, a search for commits, or in a list.
+func hasOnly(args []string, list string) bool {
+	known := append(strings.Fields(list), "-", "-n", "-M")
 	words, _ := beforeDashes(args)
 	return !slices.ContainsFunc(words, func(word string) bool {
 		name, _, _ := strings.Cut(word, "=")
-		isCount := slices.Contains([]string{"-", "-n", "-M"}, strings.TrimRight(word, "0123456789"))
 		isPickaxe := strings.HasPrefix(word, "-S") || strings.HasPrefix(word, "-G")
-		return isOption(word) && !isCount && !isPickaxe && !slices.Contains(known, name)
+		return isOption(word) && !isPickaxe && !slices.Contains(known, strings.TrimRight(name, digits))
 	})
+}
+
+const digits = "0123456789"
+
+// logsNamedFiles reports whether the command is git log with a patch, and its pathspecs are all single files.
+// It looks at the paths that the command names, which are reads already.
+func (c *command) logsNamedFiles(paths []string) bool {
+	count := len(c.args)
+	if c.name != "log" || c.ownIndex || count < 2 || !hasOnly(c.args, logOptions+" "+patchOptions) {
+		return false
+	}
+	before, last := c.args[count-2], c.args[count-1]
+	takesNoValue := []string{"--", "-", "-p", "--patch", "--follow", "--oneline"}
+	mayBeValue := isOption(before) && !slices.Contains(takesNoValue, strings.TrimRight(before, digits))
+	if mayBeValue || isOption(last) {
+		return false
+	}
+	isDir := func(path string) bool {
+		info, err := os.Lstat(absolute(path))
+		return err == nil && info.IsDir()
+	}
+	_, err := os.Lstat(resolve(c.dir, last))
+	return err == nil && !slices.ContainsFunc(paths, isDir)
 }
 
 // namesEmptyTree reports whether a comparison starts from nothing, and so lists every file.

@@ -89,7 +89,7 @@ func traitsOf(name string, args []string) traits {
 	}
 	switch name {
 	case "log", "rev-list", "shortlog", "cherry":
-		t.onlyNamed = listsOnlyCommits(args)
+		t.onlyNamed = hasOnly(args, logOptions)
 	case "diff", "diff-index", "diff-tree":
 		if namesEmptyTree(args) {
 			t.reach, t.showsIDs = pathspecs, !hasOption(args, "--name-only", "--name-status")

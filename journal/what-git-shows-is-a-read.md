@@ -1,0 +1,48 @@
+# What git shows is a read
+
+**The problem.** `git show`, `log -p` and `diff A B` read only the files that they named, so a run could commit on content that had changed.
+Of 14 commands that show a file or a listing without naming it, 13 recorded nothing. The receipt's `read_history` was meant to cover that,
+but the promise of current reads has no such exception, and a diff from the empty tree did not even set it.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| a look at history reads the whole tree | On paper: every agent starts with `git log`, and would conflict with every commit |
+| record trees where they are served | On paper: `status` opens them too |
+| record only blobs that the newest commit has | On paper: it misses the deletion that a diff shows, and needs that commit's directory for each blob |
+| keep current objects out of the imported pack | On paper: a revert makes an old object current again |
+| **record every blob where it is served, and listings by the command's words** | chosen |
+
+Git maps a pack, so the worker cannot see which object it takes. Only commands that show no unnamed content now get the packs:
+`blame`, `log` whose options are all on a list, and `log -p` of single files. An option that the list lacks costs time or reads, and hides none.
+`log --stat` and `log -S` are on it. They tell what past commits did, which cannot go stale.
+
+## Cost
+
+Seconds on this project's own 738 imported commits, one try each on a busy machine. All outputs had the same checksum before and after.
+
+| command | before | every object served singly | with a cache of delta bases, and packs for single files |
+| --- | ---: | ---: | ---: |
+| `log --stat -50` | 0.25 | 0.26 | 0.22 |
+| `show` | 0.02 | 0.07 | 0.03 |
+| `log -p -5` | 0.04 | 0.21 | 0.08 |
+| `log -p -- FILE` | 0.04 | 3.6 | 0.06 |
+| `diff HEAD~30 HEAD` | 0.87 | 1.3 | 0.55 |
+| `log -p -300` | 1.1 | 7.2 | 4.3 |
+
+The packs give the gain for `log -p -- FILE`, and the cache the others. A run now also conflicts on a file of which it saw only an old patch.
+
+## Other ways to the same fault
+
+| what happened | now |
+| --- | --- |
+| git prefers its own copy of a blob, so after `git add` of equal content it never asked for the file | such a command first counts the run's own objects as served |
+| a file that was deleted after the repository was made, but before git showed it, passed for unchanged | the two versions are compared |
+| a sixth attempt was shown a replaced file on purpose, since it must not lose | its command first runs unseen, which reserves what it shows, until the repository has caught up |
+| after a refresh, `checkout stash -- .` undid others' commits. That is what a clone does, and it was validated, but no agent means it | refused. Moving the stash would have dropped its side of a merge |
+
+An agent that refreshes is never stopped. If a file changes just as git shows it, that one command fails, and the next succeeds.
+
+Still covered only by `read_history`: that no later commit exists, and so which files a comparison leaves out. Ids in `diff --raw` are not reads,
+nor is a tree that is named by its id or on `cat-file`'s input.
