@@ -64,7 +64,7 @@ func (c *call) open() error {
 	if c.ReadsPaths {
 		named = c.Paths
 	}
-	if c.FollowsFiles || c.ShowsContent && c.Checkout == nil && !c.Nested {
+	if c.FollowsFiles || c.ShowsContent && c.Shape == gitcall.NoIndex && c.Checkout == nil {
 		c.ReadHistory()
 	}
 	c.reply.Outdated = c.outdated.Swap(false)

@@ -126,6 +126,7 @@ func traitsOf(name string, args []string) traits {
 		if slices.ContainsFunc(args, func(word string) bool { return strings.HasPrefix(word, ":") }) {
 			t.shape = gitcall.Partial
 		}
+		t.showsIDs = name == "cat-file" && !hasOption(args, "-e", "-t")
 		// That a commit has no such file is an answer.
 		t.asks = t.asks && !slices.ContainsFunc(operands(args), func(word string) bool { return strings.Contains(word, ":") })
 	}
