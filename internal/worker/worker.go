@@ -16,6 +16,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
@@ -173,6 +174,7 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 
 // tickAdmission gives admission its time. A ticker drops the ticks of a pause, so no run is refused for waiting through one.
 func (w *worker) tickAdmission(ctx context.Context) {
+	time.Sleep(sleep.ToBeat(admission.TickInterval))
 	ticker := time.NewTicker(admission.TickInterval)
 	defer ticker.Stop()
 	for {

@@ -12,14 +12,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // Tree is the groups beneath the worker's own cgroup. It is safe for concurrent use.
@@ -48,6 +46,7 @@ type Tree struct {
 	limited   bool
 	freeBytes atomic.Int64
 
+	usage     treeUsage
 	sandboxes atomic.Uint64
 	mu        sync.Mutex
 	tenants   map[string]*Tenant
@@ -62,8 +61,7 @@ type Tenant struct {
 	tree         *Tree
 	name, folder string
 	weight       float64
-	charged      atomic.Int64
-	usage        gauge
+	usage        tenantUsage
 	// sandboxes has those that can be evicted, and is guarded by the tree's mutex.
 	sandboxes   map[*Sandbox]struct{}
 	memoryLimit int64
@@ -164,48 +162,13 @@ func (t *Tenant) applyWeight() error {
 	return writeNumber(t.path(cpu, version.weight), uint64(max(scaled+0.5, 1))) // version 1 raises 1 to 2 itself
 }
 
-// Usage returns the CPU that each tenant has used since the tree was made, live commands included.
-// A tenant whose group cannot be read is left out.
-func (t *Tree) Usage() map[string]time.Duration {
-	t.mu.Lock()
-	tenants := maps.Clone(t.tenants)
-	t.mu.Unlock()
-	usage := make(map[string]time.Duration, len(tenants))
-	for name, tenant := range tenants {
-		if used, err := tenant.used(); err == nil {
-			usage[name] = used
-		}
-	}
-	return usage
-}
-
-// Used returns one tenant's part of Usage, or zero.
-func (t *Tree) Used(name string) time.Duration {
-	t.mu.Lock()
-	tenant := t.tenants[name]
-	t.mu.Unlock()
-	if tenant == nil {
-		return 0
-	}
-	used, _ := tenant.used() // its callers take only increases
-	return used
-}
-
-func (t *Tenant) used() (time.Duration, error) {
-	used, version := time.Duration(t.charged.Load()), t.tree.version
-	if version == nil {
-		return used, nil
-	}
-	units, err := t.usage.read(func() string { return t.path(cpuacct, version.usage) }, version.usageKey)
-	return used + time.Duration(units)*version.usageUnit, err
-}
-
 // Close removes the groups, which must hold no processes.
 func (t *Tree) Close() error {
 	t.mu.Lock()
 	for _, tenant := range t.tenants {
-		tenant.usage.close()
+		tenant.usage.gauge.close()
 	}
+	t.usage.gauge.close()
 	t.mu.Unlock()
 	var err error
 	for _, lock := range t.locks {
@@ -216,9 +179,6 @@ func (t *Tree) Close() error {
 	}
 	return err
 }
-
-// Charge adds CPU that was used for the tenant outside its group.
-func (t *Tenant) Charge(used time.Duration) { t.charged.Add(int64(used)) }
 
 func (t *Tenant) path(controller string, names ...string) string {
 	return filepath.Join(t.tree.tops[controller], t.folder, filepath.Join(names...))

@@ -1,11 +1,10 @@
 package cgroup
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"sync"
+	"syscall"
 )
 
 // A gauge is a small file that is read again and again. It stays open, since opening it costs four times as much as reading.
@@ -24,11 +23,9 @@ func (g *gauge) read(path func() string, key string) (number uint64, err error) 
 		}
 	}
 	var content [1024]byte
-	size, err := g.file.ReadAt(content[:], 0)
-	if errors.Is(err, io.EOF) {
+	size, err := syscall.Pread(int(g.file.Fd()), content[:], 0) // the kernel gives a small file whole
+	if err == nil {
 		number, err = findNumber(content[:size], key)
-	} else if err == nil {
-		err = io.ErrShortBuffer
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", g.file.Name(), err)

@@ -47,10 +47,17 @@ func (t *Tree) sandboxBytes() uint64 { return t.memoryBytes / 8 * 7 }
 
 // held returns the memory of a group and those beneath it, less the caches that the kernel can drop.
 // A group that is gone holds none.
-func (v *version) held(group string) int64 {
+func (v *version) held(group string) int64 { return v.heldOrUnder(group, 0) }
+
+// heldOrUnder is held, but includes the caches while all of it is under some bytes. Telling them apart has the kernel
+// add up the counts of every group beneath.
+func (v *version) heldOrUnder(group string, small int64) int64 {
 	used, err := readNumber(filepath.Join(group, v.memoryUsed), "")
 	if err != nil {
 		return 0
+	}
+	if int64(used) < small {
+		return int64(used)
 	}
 	stat, _ := os.ReadFile(filepath.Join(group, "memory.stat"))
 	held := int64(used)
@@ -68,14 +75,14 @@ func (t *Tree) room() (held, free int64, err error) {
 	if err != nil {
 		return 0, 0, fmt.Errorf("measuring free memory: %w", err)
 	}
-	held = t.version.held(t.tops[memory])
-	free = min(int64(available)*kibibyte, int64(t.sandboxBytes())-held)
+	free = min(int64(available)*kibibyte, int64(t.sandboxBytes()))
 	for _, outer := range t.memoryBounds {
 		// Other programs' cached names may grow to fill a group.
 		names, _ := readNumber(filepath.Join(outer.group, t.version.nameCache), t.version.nameCacheKey)
 		free = min(free, int64(outer.limit+names)-t.version.held(outer.group))
 	}
-	return held, max(free, 0), nil
+	held = t.version.heldOrUnder(t.tops[memory], free/calmFreePerHeld/2)
+	return held, max(min(free, int64(t.sandboxBytes())-held), 0), nil
 }
 
 // unlimited is a limit that both versions take, and that limits nothing.

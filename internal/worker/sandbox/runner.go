@@ -217,15 +217,8 @@ func (r *Runner) discard(s *sandbox) {
 
 // repeat calls do at each sweepInterval, until the runner is closed.
 func (r *Runner) repeat(do func(now time.Time)) {
-	ticker := time.NewTicker(sweepInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-r.ctx.Done():
-			return
-		case now := <-ticker.C:
-			do(now)
-		}
+	for sleep.For(r.ctx, sleep.ToBeat(sweepInterval)) {
+		do(time.Now())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,7 +58,7 @@ type sandbox struct {
 	allocated    atomic.Int64
 	// sockets are in the order of the Ready message.
 	sockets   []*listeningSocket
-	createdAt time.Time
+	expiresAt time.Time
 	// cache is the folder that it has mounted, and cpuBefore what its group had used when the command began.
 	cache     os.FileInfo
 	cpuBefore time.Duration
@@ -96,7 +97,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	} else if setup.Cache, err = r.caches.Shared(shape.tenant); err != nil {
 		return nil, err
 	}
-	s := &sandbox{shape: shape, setup: setup, pace: r.pace(shape.tenant), createdAt: time.Now(), files: &r.pool}
+	s := &sandbox{shape: shape, setup: setup, pace: r.pace(shape.tenant), expiresAt: newExpiry(), files: &r.pool}
 	if s.cache, err = os.Stat(setup.Cache); err != nil {
 		return nil, err
 	}
@@ -254,7 +255,10 @@ func (s *sandbox) closeSockets() {
 	s.sockets = nil
 }
 
-func (s *sandbox) expired(now time.Time) bool { return now.Sub(s.createdAt) > lifetime }
+// newExpiry varies, or the sandboxes that one burst needed would all be made again at once.
+func newExpiry() time.Time { return time.Now().Add(lifetime - rand.N(lifetime/5)) }
+
+func (s *sandbox) expired(now time.Time) bool { return now.After(s.expiresAt) }
 
 // alive reports whether an idle sandbox's init is still there.
 func (s *sandbox) alive() bool {

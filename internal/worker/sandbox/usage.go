@@ -17,6 +17,7 @@ func (s *sandbox) groupCPU() time.Duration { return max(s.group.Used()-s.cpuBefo
 
 // startCPU begins a command's count. It goes on from the last one's end, unless init has made scratch space since.
 func (s *sandbox) startCPU() {
+	s.tenant.Ran()
 	s.cpuBefore = s.cpuAtExit
 	if s.cpuAtExit == 0 || s.exited.UsedScratch {
 		s.cpuBefore = s.group.Used()
@@ -25,6 +26,7 @@ func (s *sandbox) startCPU() {
 
 // finishCPU is groupCPU for a command that has ended.
 func (s *sandbox) finishCPU() time.Duration {
+	s.tenant.Ran()
 	s.cpuAtExit = s.group.Used()
 	return max(s.cpuAtExit-s.cpuBefore, 0)
 }
