@@ -36,6 +36,11 @@ func (r *routes) outOfReach(g *group) bool {
 		if !s.wire.Silent() {
 			answering++
 		}
+	}
+	if answering >= g.quorum {
+		return false
+	}
+	for _, s := range g.stores[:g.replicas] {
 		if slices.ContainsFunc(r.config.Nodes, func(node *pb.Node) bool { return node.Name == s.name && !node.Lost }) {
 			up++
 		}

@@ -62,11 +62,13 @@ type applier struct {
 	cached, evicted []sighting
 	written         map[name]current // the first indexedNames of cached
 	indexedNames    int
-	// published is the version of the batch's last import, if it has one. That may have changed any cached path.
-	published uint64
+	// unknownAt has, for each shard number, the version of the batch's last import that may have changed any name.
+	unknownAt []uint64
 	located   []location // of the pieces that the entry in hand has yet to use, in that order
 	used      []pieceID
 	edited    []editedFile
+
+	importedDirs []shardDir // that gain names
 
 	key []byte
 	row change
@@ -79,7 +81,7 @@ func (r *Replica) newApplier(feed *Feed) *applier {
 	}
 	a := &applier{
 		Replica: r, moved: make([]*position, count), targets: make([]*shard, count), row: change{Entry: &pb.Entry{}},
-		cached: make([]sighting, 0, expected), used: make([]pieceID, 0, expected),
+		cached: make([]sighting, 0, expected), used: make([]pieceID, 0, expected), unknownAt: make([]uint64, count),
 	}
 	for number := range r.listed {
 		r.listed[number].reset()
@@ -219,17 +221,16 @@ func (a *applier) applyEntry(entry feedEntry) (chunked bool, err error) {
 			at.horizon, at.oldestLive = max(at.horizon, entry.batch.Horizon), max(at.oldestLive, entry.batch.OldestLiveSerial)
 		}
 	}
+	a.pending.dropEnded(entry.batch.OldestLiveSerial)
 	return chunked, nil
 }
 
 func (a *applier) applyEnd(end *pb.End) error {
 	commit := end.Commit
 	if commit.GetChunks() > 0 {
-		a.published = commit.Version
 		for _, s := range a.targets {
 			if s != nil {
-				s.publish(end.Serial, commit.Version)
-				_ = a.batch.Set(serialKey(s.number, tableImports, end.Serial), appendNumber(nil, commit.Version), nil)
+				a.publishImport(s, end)
 			}
 		}
 	}
@@ -263,6 +264,11 @@ func dropInline(body *pb.Body) {
 }
 
 func (a *applier) applyChunk(chunk *pb.Chunk) error {
+	for _, s := range a.targets {
+		if s != nil {
+			a.pending.beginChunk(importKey{chunk.Serial, s.number}, chunk.Number)
+		}
+	}
 	if err := a.applyMutations(chunk.Mutations, chunk.Head+1, chunk.Serial); err != nil {
 		return err
 	}
@@ -294,12 +300,13 @@ func (a *applier) show() {
 		}
 		written.shard.currents.remember(written.hash, written.found)
 	}
+	a.unlisted = append(a.unlisted, a.importedDirs...)
 	for _, gone := range a.evicted {
 		gone.shard.currents.evict(gone.hash, a.moved[gone.shard.number].version)
 	}
 	for number, at := range a.moved {
 		if s := a.shards[number]; at != nil {
-			if a.published > 0 {
+			if a.unknownAt[number] > 0 {
 				s.forget(at.version)
 			} else {
 				s.changed.extend(s.at.Load().version, at.version, a.changing[number])

@@ -33,36 +33,43 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 		} else {
 			setMessage(a.batch, a.key, row)
 		}
+		c := nameChange{name: n, op: m.Op, creates: m.Creates, entry: row.Entry}
+		if m.Op == pb.Mutation_PUT_FILE && m.Body.GetSerial() != 0 && isSmall(row.Entry) {
+			c.piece = located[0]
+		}
 		if serial != 0 {
-			continue
-		}
-		if n.space == pb.Space_PATHS {
-			a.changing[s.number] = append(a.changing[s.number], changeOf(m.Key, version))
-		}
-		if m.Creates || m.Op == pb.Mutation_ADD_DIR {
-			a.evicted = append(a.evicted, sightingOf(s, name{rosters, keys.Parent(m.Key)}))
-		}
-		if directory || m.Op == pb.Mutation_DELETE_FILE {
-			// What the path stands for now depends on both of its groups.
-			a.evicted = append(a.evicted, sightingOf(s, n))
-		}
-		if !directory {
-			row.Entry.Version = version
-			switch m.Op {
-			case pb.Mutation_PUT_FILE:
-				row.Entry.BaseVersion = version
-			case pb.Mutation_EDIT_FILE:
-				a.edited = append(a.edited, editedFile{strings.Clone(m.Key), row.Entry.CloneVT()})
-			}
-			written := sightingOf(s, n)
-			written.found = newCurrent(n, row.Entry)
-			if m.Op == pb.Mutation_PUT_FILE && m.Body.GetSerial() != 0 && written.found.small() {
-				written.found.locate(located[0])
-			}
-			a.cached = append(a.cached, written)
+			a.pending.add(importKey{serial, s.number}, c)
+		} else {
+			a.writeThrough(s, c, version)
 		}
 	}
 	return nil
+}
+
+// writeThrough gathers what show will do to a shard's cache and change log.
+func (a *applier) writeThrough(s *shard, c nameChange, version uint64) {
+	if c.name.space == pb.Space_PATHS {
+		a.changing[s.number] = append(a.changing[s.number], changeOf(c.name.text, version))
+	}
+	if c.creates || c.op == pb.Mutation_ADD_DIR {
+		a.evicted = append(a.evicted, sightingOf(s, name{rosters, keys.Parent(c.name.text)}))
+	}
+	written := sightingOf(s, c.name)
+	c.entry.Version = version
+	switch c.op {
+	case pb.Mutation_ADD_DIR, pb.Mutation_REMOVE_DIR: // what the path stands for now depends on both of its groups
+		a.evicted = append(a.evicted, written)
+		return
+	case pb.Mutation_DELETE_FILE: // likewise
+		a.evicted = append(a.evicted, written)
+	case pb.Mutation_PUT_FILE:
+		c.entry.BaseVersion = version
+	case pb.Mutation_EDIT_FILE:
+		a.edited = append(a.edited, editedFile{strings.Clone(c.name.text), c.entry.CloneVT()})
+	}
+	written.found = newCurrent(c.name, c.entry)
+	written.found.locate(c.piece)
+	a.cached = append(a.cached, written)
 }
 
 // mutate returns the row that a mutation makes, and writes any others that go with it. The row lasts until the next call.
@@ -113,8 +120,8 @@ func (a *applier) mutate(s *shard, n name, m *pb.Mutation, inline []byte) (*chan
 // previous returns a name's entry as the mutations so far have left it, without its version.
 func (a *applier) previous(s *shard, n name) (*pb.Entry, error) {
 	found, err := a.lastWritten(n), error(nil)
-	if found == nil && a.published > s.at.Load().version {
-		found, err = a.loadCurrent(s, n, a.published)
+	if found == nil && a.unknownAt[s.number] > s.at.Load().version {
+		found, err = a.loadCurrent(s, n, a.unknownAt[s.number])
 	} else if found == nil {
 		found, err = a.find(s, n, s.at.Load().version)
 	}

@@ -92,6 +92,8 @@ type Replica struct {
 	dirty     bool           // guarded by writing: there is something for Sync to do
 	changing  [][]pathChange // guarded by writing: for each shard, the paths that the batch in hand changes
 	listed    []rowList      // guarded by writing: for each shard, the rows that the batch in hand will defer
+	unlisted  []shardDir     // guarded by caching: those whose rosters Warm should load
+	pending   pendingImports // guarded by writing
 }
 
 // A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.
@@ -141,6 +143,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	r.incarnation.Store(options.Incarnation)
 	r.nameBytes, r.filterBytes = max(memory/2, options.NameBytes), memory/8
 	r.deferLimit, r.listed = memory/32/int64(options.Shards), make([]rowList, options.Shards)
+	r.pending = newPendingImports(memory)
 	r.changing = make([][]pathChange, options.Shards)
 	for number := range uint32(options.Shards) {
 		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, 0, options.Seed)})

@@ -32,7 +32,30 @@ func (r *Replica) Warm() (more bool, err error) {
 		r.caching.Unlock()
 		return err == nil, err
 	}
-	return false, nil
+	return r.warmRosters()
+}
+
+type shardDir struct {
+	shard *shard
+	dir   string
+}
+
+// warmRosters loads the rosters of some directories that imports have added to.
+func (r *Replica) warmRosters() (more bool, err error) {
+	const stepDirs = 64
+	r.caching.Lock()
+	dirs := r.unlisted[:min(len(r.unlisted), stepDirs)]
+	r.unlisted = r.unlisted[len(dirs):]
+	if len(r.unlisted) == 0 {
+		r.unlisted = nil
+	}
+	r.caching.Unlock()
+	for _, next := range dirs {
+		if _, err := r.rosterOf(next.shard, next.dir); err != nil && !errors.Is(err, ErrNotHeld) {
+			return false, err
+		}
+	}
+	return len(dirs) > 0, nil
 }
 
 func (r *Replica) warm(s *shard, from []byte, version uint64) (next []byte, err error) {
