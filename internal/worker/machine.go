@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
@@ -71,7 +73,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		}
 		command.Proxy = allowed.Serve
 	}
-	samples := &admission.Sampler{Ticket: m.run.admission, AfterFunc: clock{}.AfterFunc}
+	samples := &admission.Sampler{Ticket: m.run.admission, AfterFunc: afterFuncOnTick}
 	command.Started = func(probe sandbox.Probe) { samples.Start(probe) }
 	run := m.runner.Run
 	if c.Open != nil {
@@ -90,6 +92,11 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		Code: result.ExitCode, CPU: result.CPU,
 		OutOfMemory: result.OutOfMemory, Evicted: result.Evicted, ScratchFull: result.ScratchFull,
 	}, err
+}
+
+// afterFuncOnTick lets the samples of sleeping sandboxes share the wake-up of admission's tick.
+func afterFuncOnTick(wait time.Duration, do func()) (stop func() bool) {
+	return time.AfterFunc(sleep.OnBeat(wait, admission.TickInterval), do).Stop
 }
 
 func (m machine) NewCheckCache(tenant *api.Tenant, imageName, key string) (lifecycle.CheckCache, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -40,6 +41,7 @@ func (w *worker) shareMemory(ctx context.Context) {
 		if rest, err = groups.ShareMemory(w.branchMemory.Used(), claim); err != nil && !failed && ctx.Err() == nil {
 			w.node.Log.Warn("cannot share memory among tenants", "error", err)
 		}
+		rest = sleep.OnBeat(rest, admission.TickInterval)
 		if failed = err != nil; !failed {
 			w.admission.SetFreeMemory(groups.FreeBytes())
 			// No run should be evicted to make room for the worker's garbage.

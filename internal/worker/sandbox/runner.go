@@ -123,7 +123,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 
 	s.startCPU()
 	if command.Started != nil {
-		command.Started(s.group)
+		command.Started(&sleeperProbe{group: s.group})
 	}
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
