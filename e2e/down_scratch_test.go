@@ -1,20 +1,36 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 )
 
-func TestDownLeavesNoScratchFilesOfLiveRuns(t *testing.T) {
+// hasVolumes reports whether a loop device shows a file that is, or was, in a folder.
+func hasVolumes(dir string) bool {
+	devices, _ := filepath.Glob("/sys/block/loop*/loop/backing_file")
+	return slices.ContainsFunc(devices, func(device string) bool {
+		file, _ := os.ReadFile(device)
+		return strings.HasPrefix(string(file), dir+"/")
+	})
+}
+
+func TestAKilledWorkerLeavesNoScratchFiles(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
 	c := up(t, oneOfEach...)
-	saved := c.withRole("worker")[0].Dir + "/sandbox/scratch/*/token"
+	worker := c.withRole("worker")[0]
 	c.ok("branch", "open", "--id", "live")
-	c.ok("branch", "exec", "live", "--", "sh", "-c", "echo secret >~/token")
-	if found := succeeds(filepath.Glob(saved))(t); len(found) != 1 {
-		t.Fatalf("the run's file is at %q", found)
+	c.ok("branch", "exec", "live", "--", "sh", "-c", "echo secret >~/token; sync ~/token")
+	if !hasVolumes(worker.Dir) {
+		t.Fatal("the run's file is not on its worker's disk")
 	}
-	c.ok("down")
-	if left := succeeds(filepath.Glob(saved))(t); len(left) > 0 {
+	c.kill(worker)
+	eventually(t, "the volumes to be freed", func() bool { return !hasVolumes(worker.Dir) })
+	if left := succeeds(filepath.Glob(worker.Dir + "/sandbox/volume-*"))(t); len(left) > 0 {
 		t.Errorf("%q is left", left)
 	}
 }

@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 )
 
 // showLimits prints the limits on memory and processes, under either version of cgroups.
@@ -21,8 +21,9 @@ func TestARunAsksForItsOwnLimits(t *testing.T) {
 		contains(t, c.exits(2, "run", flag, "--", "true").stderr, "over the "+most)
 	}
 
+	hosttest.NeedLoopDevices(t)
 	c.ok("run", "--memory", "64MiB", "--", "sh", "-c", "head -c 100M /dev/zero >/tmp/larger-than-memory")
-	const fill = "head -c 30M /dev/zero | tee /tmp/a >~/b; sleep 600"
-	c.try("run", "--id", "full", "--memory", "64MiB", "--scratch", "40MiB", "--", "sh", "-c", fill)
-	ended(t, c.receipt("full"), api.Killed, api.ReasonScratchLimit)
+	const fill = "head -c 21M /dev/zero | tee /tmp/a >~/b"
+	full := c.try("run", "--memory", "64MiB", "--scratch", "40MiB", "--", "sh", "-c", fill)
+	contains(t, full.stderr, "No space left")
 }

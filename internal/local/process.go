@@ -181,10 +181,6 @@ func (c *Cluster) stop(name string, grace time.Duration) error {
 			}
 		}
 	}
-	if grace > 0 {
-		// A worker that had to be killed has left its runs' scratch files. It deletes any that stay when it next starts.
-		_ = os.RemoveAll(filepath.Join(c.DataDir(name), "sandbox", "scratch"))
-	}
 	return nil
 }
 

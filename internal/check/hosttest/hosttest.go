@@ -45,6 +45,14 @@ func NeedCgroups(t testing.TB) {
 	skipFor(t, "cgroups", cgroups())
 }
 
+// NeedLoopDevices skips unless this process may attach loop devices, which only root can mount.
+func NeedLoopDevices(t testing.TB) {
+	t.Helper()
+	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	skipFor(t, "loop devices", err)
+	control.Close()
+}
+
 func skipFor(t testing.TB, feature string, lack error) {
 	t.Helper()
 	if lack != nil {

@@ -138,7 +138,7 @@ func TestHostFilesAreOutOfReach(t *testing.T) {
 		}
 	}
 	// The sandbox's /proc covers the launcher's.
-	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort | tr '\n' ' '`), "/cache /dev/pts /home/agent /proc /run /tmp")
+	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort -u | tr '\n' ' '`), "/cache /dev/pts /home/agent /proc /run /tmp")
 	refused(t, runner, shell("touch /workspace/file"), "Read-only")
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
@@ -28,6 +29,7 @@ const (
 	CheckPause   = "pausing"
 	CheckOverlay = "caches for checks"
 	CheckCgroups = "cgroups"
+	CheckVolumes = "scratch on disk"
 )
 
 // Doctor tries everything that a worker needs, by making real sandboxes and cgroups.
@@ -38,6 +40,7 @@ func Doctor(context.Context) []Check {
 		newCheck(CheckPause, false, trySandbox(nil, tryPause)),
 		newCheck(CheckOverlay, false, trySandbox(withOverlay, nil)),
 		newCheck(CheckCgroups, false, tryCgroups()),
+		newCheck(CheckVolumes, false, trySandbox(needVolumes, nil)),
 	}
 }
 
@@ -54,6 +57,8 @@ func withMount(_ *Runner, s *shape) error {
 	return nil
 }
 
+func needVolumes(r *Runner, _ *shape) error { return r.disk.Unavailable() }
+
 func withOverlay(r *Runner, s *shape) (err error) {
 	if s.layer, err = r.caches.NewLayer("", 0, ""); err == nil {
 		s.layer.Lower, err = r.caches.Shared("")
@@ -68,7 +73,7 @@ func trySandbox(adjust func(*Runner, *shape) error, inspect func(init int) error
 		return err
 	}
 	defer buildcache.Remove(dir) //nolint:errcheck // it is a temporary folder, with one that the overlay has closed
-	runner, err := NewRunner(Options{Dir: dir, NoCgroups: true})
+	runner, err := NewRunner(Options{Dir: dir, NoCgroups: true, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

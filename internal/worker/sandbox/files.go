@@ -5,9 +5,9 @@ import (
 	"syscall"
 )
 
-// An idle sandbox takes these of the worker's descriptors: init's socket and pidfd, the FUSE device and its top folder, and a
-// listener. One in use has two pipes and a connection too.
-const filesIdle, filesInUse = 5, 8
+// An idle sandbox takes these of the worker's descriptors: init's socket and pidfd, the FUSE device and its top folder,
+// its volume's image and a listener. One in use has two pipes and a connection too.
+const filesIdle, filesInUse = 6, 9
 
 // files is how many descriptors sandboxes may take. The rest are for connections, spills, and sandboxes that use more than most.
 var files = sync.OnceValue(func() int {
@@ -15,6 +15,9 @@ var files = sync.OnceValue(func() int {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it cannot fail
 	return int(min(limit.Cur, 1<<30) / 16 * 15)
 })
+
+// spareVolumes is how many volumes are kept for new sandboxes. Their descriptors are not among files.
+func spareVolumes() int { return min(2*maxMakers, files()/128) }
 
 // Capacity is how many commands the limit on open files lets this process run at once, with an idle sandbox for every five.
 func Capacity() int { return max(1, 5*files()/(5*filesInUse+filesIdle)) }

@@ -26,7 +26,10 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	}
 
 	result, err := s.execute(ctx, command, streams.remote)
-	s.usedTemporary = err != nil || s.exited.UsedTemporary
+	if s.temporary != nil && (err != nil || s.exited.UsedTemporary) {
+		s.temporary.MarkUsed()
+		result.ScratchFull = s.temporary.Check()
+	}
 	if err != nil {
 		// Nothing of the command may run on once the caller has its answer.
 		s.init.kill()

@@ -78,8 +78,11 @@ func NewRunner(options Options) (*Runner, error) {
 	if err := os.MkdirAll(r.spare, 0o700); err != nil {
 		return nil, err
 	}
-	if r.disk, err = tempdisk.Open(filepath.Join(filepath.Dir(r.caches.Dir), "scratch")); err != nil {
+	if r.disk, err = tempdisk.Open(filepath.Dir(r.caches.Dir), spareVolumes()); err != nil {
 		return nil, err
+	}
+	if err := r.disk.Unavailable(); err != nil {
+		r.log.Info("runs' temporary files are in memory, and may take half of a run's limit on it", "why", err)
 	}
 	r.packagedSettings = sync.OnceValue(r.copyPackagedSettings)
 	r.sweeper.Go(func() { r.packagedSettings() })
@@ -94,7 +97,7 @@ func NewRunner(options Options) (*Runner, error) {
 	r.ctx, r.close = context.WithCancel(context.Background())
 	r.sweeper.Go(func() { r.repeat(r.sweepPool) })
 	r.sweeper.Go(func() { r.repeat(r.maintainCaches) })
-	r.sweeper.Go(func() { r.repeat(r.disk.Enforce) })
+	r.sweeper.Go(func() { r.repeat(func(time.Time) { r.disk.Enforce() }) })
 	return r, nil
 }
 
@@ -128,19 +131,20 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
 	}
-	unwatch := s.watchTemporary(r.disk, cancel)
+	unwatch := s.watchTemporary(cancel)
 	result, err := s.run(ctx, command)
 	unwatch()
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)
 	}
 	leaveCache()
-	go r.release(s, result.CPU, err == nil && !result.OutOfMemory && command.Layer == nil)
-	switch cause := context.Cause(ctx); {
-	case result.Killed && errors.Is(cause, buildcache.ErrFull):
-		return result, cause
-	case result.Killed && errors.Is(cause, tempdisk.ErrFull):
+	cause := context.Cause(ctx)
+	if result.Killed && errors.Is(cause, tempdisk.ErrFull) {
 		result.ScratchFull = cause
+	}
+	go r.release(s, result.CPU, err == nil && !result.OutOfMemory && result.ScratchFull == nil && command.Layer == nil)
+	if result.Killed && errors.Is(cause, buildcache.ErrFull) {
+		return result, cause
 	}
 	return result, err
 }

@@ -65,9 +65,8 @@ type sandbox struct {
 	// cpuAtExit is what it had used when the last one ended, or zero.
 	cpuAtExit time.Duration
 	// temporary is nil if all of its scratch space is in memory.
-	temporary *tempdisk.Folders
-	// usedTemporary is set unless those are known to be like new.
-	usedTemporary bool
+	temporary *tempdisk.Volume
+	disk      *tempdisk.Disk
 	// files lends descriptors to its connections.
 	files *pool
 	// exited is how the last command ended.
@@ -117,11 +116,15 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		err = s.launch(&r.launcher)
 	}
 	if err != nil {
-		return nil, errors.Join(s.explain(err), s.group.Remove(), s.dropTemporary())
+		s.dropTemporary()
+		return nil, errors.Join(s.explain(err), s.group.Remove())
 	}
 	if err := s.setUp(); err != nil {
 		defer r.discard(s)
 		return nil, s.explain(err)
+	}
+	if s.temporary != nil {
+		s.temporary.HandOver(s.root())
 	}
 	if now, err := os.Stat(setup.Cache); err != nil || !os.SameFile(now, s.cache) {
 		s.cache = nil // it may have mounted either, so no command will take it
@@ -213,11 +216,10 @@ func (s *sandbox) clean() (err error) {
 			return err
 		}
 	}
-	if s.usedTemporary {
+	if s.temporary != nil {
 		if err := s.temporary.Reset(); err != nil {
 			return err
 		}
-		s.usedTemporary = false
 	}
 	if !s.exited.UsedScratch {
 		for _, socket := range s.sockets {
@@ -278,10 +280,15 @@ func (s *sandbox) program(pid uint32) string {
 // destroy kills whatever is in the sandbox, waits until it is gone, and frees the rest.
 func (s *sandbox) destroy() error {
 	s.closeSockets()
+	if s.temporary != nil {
+		s.temporary.Retain()
+	}
 	s.init.kill()
 	s.heldCalls.Close() // it may be nil
 	if s.device != nil {
 		s.device.Close()
 	}
-	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.dropTemporary(), s.group.Remove())
+	err := errors.Join(s.control.Close(), s.init.wait(), s.init.Close())
+	s.dropTemporary()
+	return errors.Join(err, s.group.Remove())
 }

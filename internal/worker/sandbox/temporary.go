@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
@@ -12,32 +11,32 @@ func scratchInMemory(limits Limits) uint64 {
 	return max(1, min(limits.ScratchBytes, limits.MemoryBytes/2)) // to tmpfs, 0 means no limit
 }
 
-// makeTemporary puts the temporary folders on the disk, unless the tmpfs has room for all that they may hold.
+// makeTemporary puts the temporary folders on the disk if the worker can, unless the tmpfs has room for all that they
+// may hold.
 func (s *sandbox) makeTemporary(disk *tempdisk.Disk) (err error) {
-	if s.setup.ScratchBytes == s.shape.limits.ScratchBytes {
-		return nil
+	s.disk = disk
+	if s.setup.ScratchBytes == s.shape.limits.ScratchBytes || disk.Unavailable() != nil {
+		return nil //nolint:nilerr // the tmpfs serves instead
 	}
-	if s.temporary, err = disk.NewFolders(); err == nil {
-		s.setup.Temporary = s.temporary.Paths
+	if s.temporary, err = disk.Take(s.shape.limits.ScratchBytes); err == nil {
+		s.setup.Volume = s.temporary.Mount()
 	}
 	return err
 }
 
 // dropTemporary gives up the temporary folders of a sandbox that is gone.
-func (s *sandbox) dropTemporary() error {
-	switch {
-	case s.temporary == nil:
-		return nil
-	case s.mayHaveSentDescriptors():
-		return s.temporary.Remove()
+func (s *sandbox) dropTemporary() {
+	if s.temporary != nil {
+		s.disk.Release(s.temporary, s.shape.tenant, s.mayHaveSentDescriptors())
 	}
-	return s.temporary.Recycle(!s.usedTemporary)
 }
 
 // watchTemporary has stop called if the command's files take too much of the disk, until unwatch is called.
-func (s *sandbox) watchTemporary(disk *tempdisk.Disk, stop func(why error)) (unwatch func()) {
-	return cmp.Or(s.temporary, disk.NoFolders()).Watch(&tempdisk.User{
-		Tenant: s.shape.tenant, Limit: int64(min(s.shape.limits.ScratchBytes, 1<<62)), Stop: stop,
-		Proc: fmt.Sprintf("/proc/%d/root/proc", s.initPID), CPU: s.group.Used, Allocated: s.allocated.Load,
+func (s *sandbox) watchTemporary(stop func(why error)) (unwatch func()) {
+	return s.disk.Watch(&tempdisk.User{
+		Tenant: s.shape.tenant, Volume: s.temporary, Root: s.root(), Stop: stop, Allocated: s.allocated.Load,
 	})
 }
+
+// root returns the path by which the worker reaches the sandbox's root.
+func (s *sandbox) root() string { return fmt.Sprintf("/proc/%d/root", s.initPID) }

@@ -1,14 +1,11 @@
 package sandbox
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 )
 
 func init() {
@@ -22,22 +19,21 @@ func init() {
 
 func TestTemporaryFilesOnDiskAreLimited(t *testing.T) {
 	for name, script := range map[string]string{
-		"bytes":    `head -c 20M /dev/zero | tee /tmp/a >"$HOME/b"`,
-		"names":    `cd /tmp; seq 9000 | xargs touch`,
-		"unlinked": `exec 5>/tmp/a; rm /tmp/a; head -c 40M /dev/zero >&5`,
+		"bytes":     `head -c 17M /dev/zero | tee /tmp/a >"$HOME/b"`,
+		"names":     `cd /tmp; seq 9000 | xargs touch`,
+		"unlinked":  `exec 5>/tmp/a; rm /tmp/a; head -c 34M /dev/zero >&5`,
+		"allocated": `fallocate -l 34M /tmp/a`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runner := newRunner(t, Options{})
-			command := shell(script + "; sleep 1000")
+			command := shell(script)
 			command.Limits = Limits{MemoryBytes: 64 << 20, ScratchBytes: 33 << 20}
-			if result, output := run(t, runner, command); !errors.Is(result.ScratchFull, tempdisk.ErrFull) {
-				t.Errorf("got %+v and %q", result, output)
-			}
+			refused(t, runner, command, "No space left")
 			settle(runner)
-			if left, _ := filepath.Glob(runner.caches.Dir + "/../scratch/*/*"); len(left) > 0 {
-				t.Errorf("%d files are left", len(left))
-			}
+			next := shell("head -c 31M /dev/zero >/tmp/a")
+			next.Limits = command.Limits
+			expect(t, runner, next, "")
 		})
 	}
 }
@@ -57,22 +53,29 @@ func TestTemporaryFoldersPassOnEmptyAndNotAfterADescriptorMayHaveBeenSent(t *tes
 	runner.launcher.stop() // so init reports nothing
 	kill()
 	settle(runner)
-	expect(t, runner, shell("find /tmp ~ -mindepth 1; fallocate -l 1 /tmp/b 2>/dev/null; true"), "")
+	const identify = "stat -f -c %i /tmp"
+	expect(t, runner, shell("find /tmp ~ -mindepth 1"), "")
 	settle(runner)
-	if kept, _ := filepath.Glob(runner.caches.Dir + "/../scratch/*"); len(kept) > 0 {
-		t.Errorf("%q were kept", kept)
+	_, shared := run(t, runner, shell("fallocate -l 1 /tmp/b 2>/dev/null; "+identify))
+	settle(runner)
+	if _, next := run(t, runner, shell(identify)); next == shared && runner.disk.Unavailable() == nil {
+		t.Errorf("the volume %s was used again", shared)
 	}
 }
 
-func TestADeadWorkersTemporaryFilesAreDeleted(t *testing.T) {
-	dir := t.TempDir()
-	if err := os.MkdirAll(dir+"/1/left", 0o700); err != nil {
-		t.Fatal(err)
+func TestAVolumesOwnRootIsOutOfReach(t *testing.T) {
+	expect(t, newRunner(t, Options{}), shell(`test /tmp/.. -ef / && test ~/.. -ef /home && ls -A /tmp`), "")
+}
+
+func TestAVolumePassesEmptyToAnotherTenant(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	runner := newRunner(t, Options{})
+	const look = `stat -f -c '%i %f %d' /tmp; find /tmp ~ -printf '%p %m\n'`
+	_, fresh := run(t, runner, shell(look+"; mkdir /tmp/d; echo secret | tee /tmp/d/a >~/a; chmod 0 ~; ipcmk -Q >/dev/null"))
+	if settle(runner) != 0 {
+		t.Fatal("the sandbox was kept")
 	}
-	if _, err := tempdisk.Open(dir); err != nil {
-		t.Fatal(err)
-	}
-	if left, err := os.ReadDir(dir); len(left) > 0 || err != nil {
-		t.Errorf("found %v, %v", left, err)
-	}
+	other := shell(look)
+	other.Tenant = "other"
+	expect(t, runner, other, fresh)
 }

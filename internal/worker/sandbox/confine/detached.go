@@ -20,13 +20,6 @@ func (i *inheritance) openMounts(setup *Setup) error {
 		free[0], free = detachedMount{fd, target}, free[1:]
 		return err
 	}
-	i.onDisk = len(setup.Temporary) > 0
-	for at, folder := range setup.Temporary {
-		fd, err := cloneMount(folder, writable)
-		if add(TemporaryFolders[at], fd, err) != nil {
-			return err
-		}
-	}
 	for _, name := range slices.Sorted(maps.Keys(setup.GroupViews)) {
 		fd, err := cloneMount(setup.GroupViews[name], readOnly)
 		if add(groupsFolder+"/"+name, fd, err) != nil {
@@ -57,5 +50,15 @@ func (p *plan) attach(mounts []detachedMount) {
 			p.add("mount "+m.target, unix.SYS_MOVE_MOUNT, m.fd, "", unix.AT_FDCWD, m.target, flags)
 			p.closeRange(m.fd, m.fd)
 		}
+	}
+}
+
+// attachVolume mounts a volume at the first of TemporaryFolders, and each of its folders in its place. The last of
+// these mounts covers the volume's root.
+func (p *plan) attachVolume(volume int) {
+	root := TemporaryFolders[0]
+	p.attach([]detachedMount{{volume, root}})
+	for i, folder := range slices.Backward(TemporaryFolders) {
+		p.mount(mounting{root + VolumeFolders[i], folder, "", unix.MS_BIND, ""})
 	}
 }

@@ -11,7 +11,10 @@ import (
 // TemporaryFolders are the part of the scratch space that can be on the worker's disk.
 var TemporaryFolders = []string{"/tmp", Home}
 
-// inMemory has the folder that stands behind each of those otherwise.
+// VolumeFolders has the folder that stands behind each of those in a volume on that disk.
+var VolumeFolders = []string{"/tmp", "/home"}
+
+// inMemory has the folder that stands behind each otherwise.
 var inMemory = []string{scratch + "/tmp", scratch + "/home"}
 
 // One tmpfs holds the rest of what a command may write outside its workspace and cache.

@@ -92,13 +92,14 @@ func launch(worker Channel) error {
 		if err = errors.Join(err, json.Unmarshal(body, &setup)); err != nil {
 			return err
 		}
-		for _, fd := range fds {
+		if len(fds) > 0 {
 			pidfd, err := 0, unable
 			if err == nil {
-				pidfd, err = l.forkInit(&setup, fd)
+				pidfd, err = l.forkInit(&setup, fds)
 			}
+			CloseAll(fds[1:]...)
 			// If the worker has given up on this sandbox, init finds its socket closed and exits.
-			control := channelAt(fd)
+			control := channelAt(fds[0])
 			if err != nil {
 				_ = control.report(err.Error())
 			} else {
@@ -122,8 +123,12 @@ func newLauncher() (*launcher, error) {
 	return &launcher{roots: roots, start: start, planned: map[planKey]*initProcess{}}, err
 }
 
-func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
-	inherited := &inheritance{socket: socket}
+// forkInit takes the descriptors of a Launch message: init's socket, and then its volume if it has one.
+func (l *launcher) forkInit(setup *Setup, fds []int) (pidfd int, err error) {
+	inherited := &inheritance{socket: fds[0]}
+	if len(fds) > 1 {
+		inherited.volume = fds[1]
+	}
 	defer func() { CloseAll(inherited.opened()...) }()
 	if err := inherited.open(setup); err != nil {
 		return 0, err

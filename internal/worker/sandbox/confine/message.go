@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Setup describes a sandbox. Its paths are the host's, and hold no symbolic links.
@@ -21,8 +24,8 @@ type Setup struct {
 	SearchPath string
 	// Cache takes the writes to /cache. If CacheLower is not empty, it is the upper layer of an overlay.
 	Cache, CacheLower, CacheWork string
-	// Temporary has the folders for TemporaryFolders, or nothing if those are to be in memory.
-	Temporary []string
+	// Volume is a detached mount that holds VolumeFolders, or nil if TemporaryFolders are to be in memory.
+	Volume *os.File `json:"-"`
 	// PackagedSettings is a folder of files for /etc, or empty. It is the same for all of a launcher's sandboxes.
 	PackagedSettings string
 	// GroupViews maps paths under /sys/fs/cgroup to what they show. Only the values differ between sandboxes.
@@ -69,7 +72,15 @@ func (f *Features) Furnishings() int {
 // Launch asks the launcher for an init, which takes over socket.
 func (c Channel) Launch(setup *Setup, socket int) error {
 	body, _ := json.Marshal(setup) // it has only strings and numbers
-	return c.send(body, socket)
+	if setup.Volume == nil {
+		return c.send(body, socket)
+	}
+	volume, err := unix.FcntlInt(setup.Volume.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		CloseAll(socket)
+		return os.NewSyscallError("fcntl", err)
+	}
+	return c.send(body, socket, volume)
 }
 
 // Init tells the worker's messages apart by their length. Any other is a Start.

@@ -20,10 +20,10 @@ const (
 // inheritance is the descriptors that the launcher opens for an init, all of which close on exec.
 type inheritance struct {
 	socket int
-	// mounts has room for the cache, the temporary folders and each cgroup controller.
-	mounts [8]detachedMount
-	// onDisk is set if the temporary folders are among them.
-	onDisk bool
+	// mounts has room for the cache and each cgroup controller.
+	mounts [6]detachedMount
+	// volume is the mount that holds the temporary folders, or 0. Like socket, it comes from the worker.
+	volume int
 	// fuse names the host's FUSE device, which the sandbox's root does not hold. It is 0 without a mount.
 	fuse int
 	// groups has room for a file for each cgroup controller.
@@ -31,6 +31,8 @@ type inheritance struct {
 	// birthplace is the cgroup that init is forked into, or 0.
 	birthplace int
 }
+
+func (i *inheritance) onDisk() bool { return i.volume > 0 }
 
 func (i *inheritance) opened() []int {
 	return opened(append(i.used(), i.birthplace))
@@ -62,10 +64,10 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	if _, err := unix.Getrandom(unsafe.Slice((*byte)(unsafe.Pointer(&password)), 8), 0); err != nil {
 		return nil, os.NewSyscallError("getrandom", err)
 	}
-	needed := append(inherited.used(), inherited.socket)
+	needed := opened(append(inherited.used(), inherited.socket, inherited.volume))
 	last := slices.Max(needed)
 	own := &ownDescriptors{last + 1, last + 2, last + 3, last + 4, nil}
-	if inherited.onDisk {
+	if inherited.onDisk() {
 		own.temporary = []int{last + 5, last + 6}
 	}
 	detach, setUp, open, enter := plan{arena: a}, plan{arena: a}, plan{arena: a}, plan{arena: a}
@@ -74,6 +76,9 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	detach.leaveLauncher(needed)
 	setUp.joinGroups(opened(inherited.groups[:]))
 	setUp.watchChildren(own)
+	if inherited.onDisk() {
+		setUp.attachVolume(inherited.volume)
+	}
 	err := errors.Join(setUp.completeRoot(inherited.mounts[:]), setUp.raiseLoopback())
 	setUp.openProbed(own)
 	if features.Mount {
@@ -89,15 +94,15 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 		open.add("dup3", unix.SYS_DUP3, features.Devices(), listener, unix.O_CLOEXEC)
 	}
 	skip, listen := furnish, furnish
-	furnish.mountScratch(features.ScratchBytes, inherited.onDisk)
+	furnish.mountScratch(features.ScratchBytes, inherited.onDisk())
 	skip.skipInodes()
 	listen.openListeners(features)
 	enter.becomeAgent()
-	remove.clear(inherited.onDisk)
+	remove.clear(inherited.onDisk())
 
 	// What an init writes comes first and together, so that it has few pages of its own.
 	n := &keep(a, []initProcess{{}})[0]
-	n.scratch, n.temporary = probeScratch(a, inherited.onDisk), probeTemporary(a, own)
+	n.scratch, n.temporary = probeScratch(a, inherited.onDisk()), probeTemporary(a, own)
 	n.namespaces, n.password = probeNamespaces(a, own), uintptr(password)
 	for i, fd := range []int{inherited.socket, own.children, listener} {
 		n.waiting[i] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}

@@ -6,71 +6,71 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
-
-	"github.com/dustin/go-humanize"
+	"sync/atomic"
 )
+
+// Sharing the disk
+//
+// Volumes are sparse, and their limits may add up to more than the disk. So each tenant also has a share of it.
+// What a volume holds is two counters of the kernel's, which no program can hide a file from.
 
 const (
 	// A tenant may hold this many times what is still free on the disk. So a lone one gets two thirds of it.
 	heldPerFree = 2
-	// lowBytes is the free space under which a command may not have a folder that cannot be measured.
-	lowBytes = 2 << 30
 	// smallBytes is what a tenant may hold however full the disk is.
 	smallBytes = 16 << 20
-	// restPerWork keeps the measuring of all tenants to a small part of one core, while the disk is not filling.
-	restPerWork = 1000
 )
 
 // ErrFull marks the reasons for which a command is stopped.
-var ErrFull = errors.New("its temporary files took too much room")
+var ErrFull = errors.New("its worker's disk has no room for its temporary files")
+
+var (
+	errOverShare = fmt.Errorf("%w: its tenant's runs held two thirds of the room, and this was the largest", ErrFull)
+	errLostWrite = fmt.Errorf("%w: the disk refused a write", ErrFull)
+)
 
 // A User is one running command.
 type User struct {
 	Tenant string
-	// Limit is in bytes.
-	Limit int64
-	// Proc is the path of its sandbox's /proc.
-	Proc string
+	// Volume is nil if its temporary folders are in memory. It can still write to its cache.
+	Volume *Volume
+	// Root is the path of its sandbox's root.
+	Root string
 	// Stop ends it. It may be called more than once, and after the command has ended.
 	Stop func(why error)
-	// CPU, unless nil, returns its CPU time so far, or zero if that is unknown.
-	CPU func() time.Duration
 	// Allocated, unless nil, returns the bytes that it has asked of fallocate.
 	Allocated func() int64
 
 	// highestFree is the most room that the disk was seen to have since it began.
 	highestFree int64
-	// noneUnlinkedAt was its CPU time when it was last found to hold no file without a name.
-	noneUnlinkedAt time.Duration
-}
-
-// tenant holds one tenant's running commands.
-//
-// No quota that every machine has can bound a folder. So they are measured once the disk has lost enough room for
-// a bound to have been passed, which one cheap call shows, and otherwise now and then.
-type tenant struct {
-	users     map[*User]*Folders
-	measuring bool
-	next      time.Time
-	// highestFree is the most room that the disk has had since the last time, and margin how much of that it may lose.
-	highestFree, margin int64
-	// held is what its commands were last found to hold.
+	// held is what its volume was last found to hold.
 	held int64
 }
 
-// Watch applies the bounds to a command that uses the folders, until unwatch is called.
-func (f *Folders) Watch(user *User) (unwatch func()) {
-	d := f.disk
+// tenant holds what one tenant has on the disk.
+type tenant struct {
+	users map[*User]struct{}
+	// orphans are volumes whose sandboxes are gone, and which another of its sandboxes may still have open.
+	orphans []*Volume
+	// counting is set while boundWritten runs.
+	counting atomic.Bool
+}
+
+// tenant needs the mutex.
+func (d *Disk) tenant(name string) *tenant {
+	if d.tenants[name] == nil {
+		d.tenants[name] = &tenant{users: map[*User]struct{}{}}
+	}
+	return d.tenants[name]
+}
+
+// Watch applies its tenant's share to a command, until unwatch is called.
+func (d *Disk) Watch(user *User) (unwatch func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	t := d.tenants[user.Tenant]
-	if t == nil {
-		t = &tenant{users: map[*User]*Folders{}}
-		d.tenants[user.Tenant] = t
-	}
+	t := d.tenant(user.Tenant)
 	user.highestFree = d.lastFree
-	t.users[user], t.margin = f, min(t.margin, user.Limit)
+	t.users[user] = struct{}{}
 	return func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -78,76 +78,103 @@ func (f *Folders) Watch(user *User) (unwatch func()) {
 	}
 }
 
-// Enforce starts to measure the tenants that are due, and to stop those of their commands that hold too much.
-// No tenant's files delay another's turn. It is to be called a few times a second, from one goroutine.
-func (d *Disk) Enforce(now time.Time) {
+// Check returns an error if files that a command wrote may have lost their content.
+func (v *Volume) Check() error {
+	if v.failed() {
+		return errLostWrite
+	}
+	return nil
+}
+
+// A holder is one tenant's part in one call of Enforce.
+type holder struct {
+	tenant  *tenant
+	users   []*User
+	orphans []*Volume
+	bytes   int64
+}
+
+// Enforce stops the commands of tenants that hold too much. It is to be called a few times a second, by one goroutine.
+func (d *Disk) Enforce() {
+	holders := d.holders()
+	var heldByAll, unwritten int64
+	for _, h := range holders {
+		unwritten += h.countUsers()
+		d.countOrphans(h)
+		heldByAll += h.bytes
+	}
 	free, err := d.freeBytes()
 	if err != nil {
 		return // a disk that cannot be measured takes no writes either
 	}
+	free -= unwritten
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.lastFree = free
-	var heldByAll int64
-	for _, t := range d.tenants {
-		if len(t.users) == 0 {
-			t.held = 0
-		}
-		heldByAll += t.held
+	d.mu.Unlock()
+	slices.SortFunc(holders, func(a, b *holder) int { return cmp.Compare(b.bytes, a.bytes) })
+	for _, h := range holders {
+		freed := h.bound(free)
+		free, heldByAll = free+freed, heldByAll-freed
 	}
-	for _, t := range d.tenants {
-		t.highestFree = max(t.highestFree, free)
-		due := t.highestFree-free >= t.margin || !now.Before(t.next)
-		if !due || t.measuring || len(t.users) == 0 {
-			continue
-		}
-		t.measuring, t.highestFree, t.margin = true, free, free
-		users, heldByOthers := maps.Clone(t.users), heldByAll-t.held
-		freeInodes := d.freeInodes()
-		d.measuring.Go(func() {
-			start := time.Now()
-			held, margin := bound(users, free, heldByOthers, freeInodes)
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			t.measuring, t.held, t.margin = false, held, min(t.margin, margin)
-			rest := restPerWork * time.Duration(len(d.tenants)) * time.Since(start)
-			t.next = now.Add(min(max(rest, 2*time.Second), time.Minute))
-		})
+	for _, h := range holders {
+		d.boundWritten(h, free, heldByAll-h.bytes)
 	}
 }
 
-// bound stops those of a tenant's commands that hold too much. It returns what the rest hold, and how much more they
-// can write in all before one of them could.
-func bound(users map[*User]*Folders, free, heldByOthers int64, freeInodes uint64) (total, margin int64) {
-	held := map[*User]int64{}
-	margin = free / 4
-	for user, folders := range users {
-		u := folders.measure(user.Limit)
-		if len(folders.Paths) > 0 {
-			u.addUnlinkedOf(user)
-		}
-		switch {
-		case u.bytes > user.Limit:
-			user.Stop(fmt.Errorf("%w: its --scratch limit is %s", ErrFull, humanize.IBytes(uint64(user.Limit))))
-			free += u.bytes
-		case u.hidden && free < lowBytes:
-			user.Stop(fmt.Errorf("%w: some cannot be measured, and its worker's disk is nearly full", ErrFull))
-		default:
-			held[user] = u.weight(free, freeInodes)
-			total += held[user]
-			margin = min(margin, user.Limit-u.bytes)
+func (d *Disk) holders() (holders []*holder) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, t := range d.tenants {
+		if len(t.users)+len(t.orphans) > 0 {
+			users := slices.Collect(maps.Keys(t.users))
+			holders = append(holders, &holder{tenant: t, users: users, orphans: slices.Clone(t.orphans)})
 		}
 	}
-	largestFirst := func(a, b *User) int { return cmp.Compare(held[b], held[a]) }
-	for _, user := range slices.SortedFunc(maps.Keys(held), largestFirst) {
-		if total <= max(heldPerFree*free, smallBytes) {
-			break
+	return holders
+}
+
+// countUsers adds what the tenant's commands hold, and returns how much of that has yet to reach the disk.
+// It stops those that have lost a write.
+func (h *holder) countUsers() (unwritten int64) {
+	for _, user := range h.users {
+		v := user.Volume
+		if v == nil {
+			continue
 		}
-		user.Stop(fmt.Errorf("%w: its tenant's runs held two thirds of the room on its worker's disk, "+
-			"and this was the largest", ErrFull))
-		total, free = total-held[user], free+held[user]
-		delete(held, user)
+		inside, _ := v.usageAt(user.Root + "/tmp") // a sandbox that is gone holds nothing
+		if inside.files > 0 && v.failed() {
+			user.Stop(errLostWrite)
+		}
+		stored := v.stored()
+		user.held = max(inside.bytes, stored)
+		h.bytes += user.held
+		unwritten += user.held - stored
 	}
-	boundWritten(slices.Collect(maps.Keys(held)), free, heldByOthers)
-	return total, max(min(margin, (heldPerFree*free-total)/(heldPerFree+1)), smallBytes)
+	return unwritten
+}
+
+// countOrphans adds the orphans that are still open somewhere, and frees the others.
+func (d *Disk) countOrphans(h *holder) {
+	for _, v := range h.orphans {
+		if device := v.openDevice(); device != nil {
+			device.Close()
+			h.bytes += v.stored()
+			continue
+		}
+		d.mu.Lock()
+		h.tenant.orphans = slices.DeleteFunc(h.tenant.orphans, func(other *Volume) bool { return other == v })
+		d.mu.Unlock()
+		d.counting.Go(v.close)
+	}
+}
+
+// bound stops the tenant's largest commands until the rest fit in its share, and returns the bytes that this frees.
+func (h *holder) bound(free int64) (freed int64) {
+	for len(h.users) > 0 && h.bytes > max(heldPerFree*(free+freed), smallBytes) {
+		largest := slices.MaxFunc(h.users, func(a, b *User) int { return cmp.Compare(a.held, b.held) })
+		largest.Stop(errOverShare)
+		h.users = slices.DeleteFunc(h.users, func(user *User) bool { return user == largest })
+		h.bytes, freed = h.bytes-largest.held, freed+largest.held
+	}
+	return freed
 }

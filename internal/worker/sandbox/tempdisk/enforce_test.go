@@ -1,62 +1,135 @@
 package tempdisk
 
 import (
+	"errors"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 )
 
-func TestWhoIsStoppedWhenTheDiskFills(t *testing.T) {
-	disk, err := Open(t.TempDir())
+func must(t *testing.T, err error) {
+	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
-	var mu sync.Mutex
+}
+
+// A trial is a disk whose free room a test sets.
+type trial struct {
+	*Disk
+	t       *testing.T
+	stopped sync.Map
+}
+
+func newTrial(t *testing.T, dir string) *trial {
+	disk, err := Open(dir, 1)
+	must(t, err)
+	t.Cleanup(disk.Close)
+	return &trial{Disk: disk, t: t}
+}
+
+func (r *trial) watch(name string, user *User) {
+	user.Stop = func(error) { r.stopped.Store(name, true) }
+	r.Watch(user)
+}
+
+// expectStopped checks who has been stopped so far, once the disk has some room.
+func (r *trial) expectStopped(freeMebibytes int64, want ...string) {
+	r.t.Helper()
+	r.freeBytes = func() (int64, error) { return freeMebibytes << 20, nil }
+	r.Enforce()
+	r.counting.Wait()
 	var stopped []string
-	start := func(tenant, name string, mebibytes int64) string {
-		folders, err := disk.NewFolders()
-		if err != nil {
-			t.Fatal(err)
-		}
-		file, err := os.Create(folders.Paths[0] + "/file")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer file.Close()
-		if err := unix.Fallocate(int(file.Fd()), 0, 0, mebibytes<<20); err != nil {
-			t.Fatal(err)
-		}
-		if err := os.Link(file.Name(), folders.Paths[0]+"/same"); err != nil {
-			t.Fatal(err)
-		}
-		folders.Watch(&User{Tenant: tenant, Limit: 40 << 20, Proc: t.TempDir(), Stop: func(error) {
-			mu.Lock()
-			defer mu.Unlock()
-			stopped = append(stopped, name)
-		}})
-		return folders.Paths[1]
+	for name := range r.stopped.Range {
+		stopped = append(stopped, name.(string))
 	}
-	start("greedy", "small", 15)
-	start("greedy", "large", 20)
-	start("modest", "larger", 25)
-	if err := os.MkdirAll(start("hiding", "deep", 1)+strings.Repeat("/d", maxDepth+1), 0o700); err != nil {
-		t.Fatal(err)
+	slices.Sort(stopped)
+	if !slices.Equal(stopped, want) {
+		r.t.Errorf("with %d MiB free, %q were stopped, want %q", freeMebibytes, stopped, want)
 	}
-	now := time.Now() // only the loss of room makes a tenant due again
-	for _, step := range []struct {
-		free int64
-		want []string
-	}{{10 << 30, nil}, {15 << 20, []string{"deep", "large"}}} {
-		disk.freeBytes = func() (int64, error) { return step.free, nil }
-		disk.Enforce(now)
-		disk.Close()
-		if slices.Sort(stopped); !slices.Equal(stopped, step.want) {
-			t.Errorf("with %d MiB free, %q were stopped, want %q", step.free>>20, stopped, step.want)
-		}
+}
+
+// fill returns a new volume, and a file in it that has no name.
+func (r *trial) fill(mebibytes int) (*Volume, *os.File) {
+	v, err := r.Take(40 << 20)
+	must(r.t, err)
+	r.t.Cleanup(v.close)
+	file, err := os.OpenFile(pathOf(v.mount)+"/tmp", unix.O_TMPFILE|os.O_RDWR, 0o600)
+	must(r.t, err)
+	r.t.Cleanup(func() { file.Close() })
+	_, err = file.Write(make([]byte, mebibytes<<20))
+	must(r.t, err)
+	return v, file
+}
+
+func (r *trial) start(tenant, name string, mebibytes int) (*Volume, *os.File) {
+	v, file := r.fill(mebibytes)
+	r.watch(name, &User{Tenant: tenant, Volume: v, Root: pathOf(v.mount)})
+	return v, file
+}
+
+func TestWhoIsStoppedWhenTheDiskFills(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	r := newTrial(t, t.TempDir())
+	for _, run := range []struct {
+		tenant, name string
+		mebibytes    int
+	}{{"greedy", "small", 15}, {"greedy", "large", 20}, {"modest", "larger", 25}} {
+		_, file := r.start(run.tenant, run.name, run.mebibytes)
+		must(t, file.Sync())
+	}
+	r.expectStopped(10 << 10)
+	r.expectStopped(15, "large")
+	r.expectStopped(1, "large") // what that frees is enough for the other tenant
+}
+
+func TestFilesCountBeforeTheyReachTheDisk(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	r := newTrial(t, t.TempDir())
+	r.start("red", "writer", 30)
+	r.expectStopped(46)
+	r.expectStopped(14, "writer")
+}
+
+func TestAVolumeThatOutlivesItsSandboxCountsForItsTenant(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	r := newTrial(t, t.TempDir())
+	v, sent := r.fill(30)
+	must(t, sent.Sync())
+	r.Release(v, "red", true)
+	r.start("red", "receiver", 0)
+	r.start("blue", "bystander", 1)
+	r.expectStopped(17)
+	r.expectStopped(14, "receiver")
+	sent.Close()
+	for len(r.tenants["red"].orphans) > 0 { // the kernel may detach its device a little later
+		r.Enforce()
+	}
+}
+
+func TestACommandWhoseWriteTheDiskRefusedIsStopped(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	small, err := mountDetached("tmpfs", "disk", 0, "size=8m")
+	must(t, err)
+	defer small.Close()
+	must(t, os.WriteFile(pathOf(small)+"/other", make([]byte, 6<<20), 0o600))
+	r := newTrial(t, pathOf(small))
+	r.start("red", "bystander", 0)
+	v, file := r.start("red", "writer", 4)
+	if file.Sync() == nil {
+		t.Fatal("the disk took more than its size")
+	}
+	r.expectStopped(1000, "writer")
+	if err := v.Check(); !errors.Is(err, ErrFull) {
+		t.Errorf("at the command's end: %v", err)
+	}
+	r.Release(v, "red", false)
+	if len(r.spare) > 0 {
+		t.Error("the volume was kept")
 	}
 }

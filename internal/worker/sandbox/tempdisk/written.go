@@ -10,23 +10,31 @@ import (
 	"strings"
 )
 
-// writtenPerFree is heldPerFree for room that no measuring finds. It is higher, since what a command wrote only bounds
+// writtenPerFree is heldPerFree for room that is in no volume. It is higher, since what a command wrote only bounds
 // what it holds, and since branches and caches have bounds of their own that should apply first.
 const writtenPerFree = 4
 
-// boundWritten covers the files that no search finds, such as one that only a mapping or a socket keeps.
+// boundWritten covers deleted files that programs keep open in their build cache, which no search of it finds.
 //
 // A tenant's commands hold no more than they have written, and no more than the disk has lost since they began, less
 // what other tenants are known to hold. If both figures are too high, those that wrote the most are stopped.
-func boundWritten(users []*User, free, heldByOthers int64) {
+func (d *Disk) boundWritten(h *holder, free, heldByOthers int64) {
 	var lost int64
-	for _, user := range users {
+	for _, user := range h.users {
 		user.highestFree = max(user.highestFree, free)
 		lost = max(lost, user.highestFree-free-heldByOthers)
 	}
-	if lost <= max(writtenPerFree*free, smallBytes) {
+	if lost <= max(writtenPerFree*free, smallBytes) || h.tenant.counting.Swap(true) {
 		return
 	}
+	// A program can make reading its count slow, which must delay no other tenant's turn.
+	d.counting.Go(func() {
+		defer h.tenant.counting.Store(false)
+		stopWriters(h.users, lost, free)
+	})
+}
+
+func stopWriters(users []*User, lost, free int64) {
 	written := map[*User]int64{}
 	var total int64
 	for _, user := range users {
@@ -38,7 +46,7 @@ func boundWritten(users []*User, free, heldByOthers int64) {
 		if min(total, lost) <= max(writtenPerFree*free, smallBytes) {
 			return
 		}
-		user.Stop(fmt.Errorf("%w: its worker's disk lost four fifths of its room, its tenant's runs wrote as much, "+
+		user.Stop(fmt.Errorf("%w: the disk lost four fifths of its room, its tenant's runs wrote as much, "+
 			"and this one wrote the most", ErrFull))
 		total, free = total-written[user], free+written[user]
 	}
@@ -50,7 +58,7 @@ func (u *User) written() (total int64) {
 	if u.Allocated != nil {
 		total = u.Allocated()
 	}
-	files, _ := filepath.Glob(u.Proc + "/[1-9]*/io") // the pattern is valid
+	files, _ := filepath.Glob(u.Root + "/proc/[1-9]*/io") // the pattern is valid
 	for _, file := range files {
 		text, _ := os.ReadFile(file) // the process may have ended
 		_, count, _ := strings.Cut(string(text), "\nwrite_bytes:")

@@ -1,0 +1,224 @@
+package tempdisk
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file writes an empty ext4 file system, as Documentation/filesystems/ext4 in Linux's source describes it.
+// It has no journal and no backup of its superblock, and the kernel initializes most groups on their first use.
+// So only a few blocks are written, whatever the size. A worker's machine need not have mkfs.ext4.
+
+const (
+	blockBytes      = 4096
+	blocksPerGroup  = 8 * blockBytes
+	inodeBytes      = 256
+	inodesPerBlock  = blockBytes / inodeBytes
+	descriptorBytes = 32
+	superblockAt    = 1024
+	// The format sets aside the first inodes, among which is the root folder's.
+	rootInode, reservedInodes = 2, 10
+)
+
+var little = binary.LittleEndian
+
+// A layout is the geometry of one file system. Each group begins with two bitmaps and a table of inodes.
+type layout struct {
+	// usable is how many blocks a user other than root can fill.
+	usable, blocks         int64
+	groups, inodesPerGroup int64
+	uuid                   [16]byte
+}
+
+// newLayout returns the smallest layout that has some bytes of room.
+func newLayout(bytes int64) layout {
+	l := layout{usable: bytes / blockBytes}
+	rand.Read(l.uuid[:])
+	for missing := max(l.usable, 1); missing > 0; missing = -l.surplus() {
+		l.blocks += missing
+		l.groups = divideUp(l.blocks, blocksPerGroup)
+		l.inodesPerGroup = divideUp(l.usable+reservedInodes, l.groups*inodesPerBlock) * inodesPerBlock
+		tables, _ := l.used(l.groups - 1)
+		l.blocks = max(l.blocks, (l.groups-1)*blocksPerGroup+tables+1)
+	}
+	return l
+}
+
+func (l *layout) free() int64 {
+	free := l.blocks
+	for group := range l.groups {
+		used, _ := l.used(group)
+		free -= used
+	}
+	return free
+}
+
+// surplus returns the free blocks that are neither usable nor kept by the kernel, in ext4_set_resv_clusters.
+func (l *layout) surplus() int64 { return l.free() - l.usable - min(l.blocks/50, 4096) }
+
+// blocksIn is less than blocksPerGroup only for the last group.
+func (l *layout) blocksIn(group int64) int64 {
+	return min(l.blocks-group*blocksPerGroup, blocksPerGroup)
+}
+
+func divideUp(a, b int64) int64 { return (a + b - 1) / b }
+
+func (l *layout) blockBitmap(group int64) int64 {
+	if group == 0 {
+		return 1 + divideUp(l.groups*descriptorBytes, blockBytes)
+	}
+	return group * blocksPerGroup
+}
+
+func (l *layout) inodeBitmap(group int64) int64 { return l.blockBitmap(group) + 1 }
+func (l *layout) inodeTable(group int64) int64  { return l.blockBitmap(group) + 2 }
+
+// used returns how many blocks and inodes are taken at a group's start. The first group's last block lists the root.
+func (l *layout) used(group int64) (blocks, inodes int64) {
+	blocks = l.inodeTable(group) + l.inodesPerGroup/inodesPerBlock - group*blocksPerGroup
+	if group == 0 {
+		return blocks + 1, reservedInodes
+	}
+	return blocks, 0
+}
+
+// format makes an empty file into a file system in which users other than root have some bytes of room,
+// and about one inode for each block.
+func format(image *os.File, bytes int64) error {
+	l := newLayout(bytes)
+	if err := image.Truncate(l.blocks * blockBytes); err != nil {
+		return err
+	}
+	head := make([]byte, l.blockBitmap(0)*blockBytes)
+	l.putSuperblock(head[superblockAt:])
+	for group := range l.groups {
+		l.putDescriptor(head[blockBytes+group*descriptorBytes:], group)
+	}
+	usedBlocks, usedInodes := l.used(0)
+	rootBlock := usedBlocks - 1
+	table := make([]byte, blockBytes)
+	putRootInode(table[(rootInode-1)*inodeBytes:], rootBlock)
+	contents := map[int64][]byte{
+		0:                head,
+		l.inodeBitmap(0): bitmap(usedInodes, l.inodesPerGroup),
+		l.inodeTable(0):  table,
+		rootBlock:        rootListing(),
+	}
+	for _, group := range []int64{0, l.groups - 1} {
+		used, _ := l.used(group)
+		contents[l.blockBitmap(group)] = bitmap(used, l.blocksIn(group))
+	}
+	for block, content := range contents {
+		if _, err := image.WriteAt(content, block*blockBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func put16(to []byte, value int64) { little.PutUint16(to, uint16(value)) }
+func put32(to []byte, value int64) { little.PutUint32(to, uint32(value)) }
+
+// bitmap returns a block in which every bit is set but those of one range.
+func bitmap(firstFree, end int64) []byte {
+	bits := make([]byte, blockBytes)
+	for bit := range int64(8 * blockBytes) {
+		if bit < firstFree || bit >= end {
+			bits[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	return bits
+}
+
+func (l *layout) putSuperblock(s []byte) {
+	const (
+		extAttr, dirIndex, sparseSuper2                                 = 0x8, 0x20, 0x200
+		fileType, extents                                               = 0x2, 0x40
+		sparseSuper, largeFile, hugeFile, gdtCsum, dirNlink, extraIsize = 0x1, 0x2, 0x8, 0x10, 0x20, 0x40
+	)
+	inodes := l.groups * l.inodesPerGroup
+	put32(s[0x00:], inodes)                // s_inodes_count
+	put32(s[0x04:], l.blocks)              // s_blocks_count_lo
+	put32(s[0x08:], l.surplus())           // s_r_blocks_count_lo
+	put32(s[0x0c:], l.free())              // s_free_blocks_count_lo
+	put32(s[0x10:], inodes-reservedInodes) // s_free_inodes_count
+	put32(s[0x18:], 2)                     // s_log_block_size
+	put32(s[0x1c:], 2)                     // s_log_cluster_size
+	put32(s[0x20:], blocksPerGroup)        // s_blocks_per_group
+	put32(s[0x24:], blocksPerGroup)        // s_clusters_per_group
+	put32(s[0x28:], l.inodesPerGroup)      // s_inodes_per_group
+	put16(s[0x36:], -1)                    // s_max_mnt_count
+	put16(s[0x38:], unix.EXT4_SUPER_MAGIC) // s_magic
+	put16(s[0x3a:], 1)                     // s_state: clean
+	put16(s[0x3c:], 2)                     // s_errors: become read-only
+	put32(s[0x4c:], 1)                     // s_rev_level
+	put32(s[0x54:], reservedInodes+1)      // s_first_ino
+	put16(s[0x58:], inodeBytes)            // s_inode_size
+	put32(s[0x5c:], extAttr|dirIndex|sparseSuper2)
+	put32(s[0x60:], fileType|extents)
+	put32(s[0x64:], sparseSuper|largeFile|hugeFile|gdtCsum|dirNlink|extraIsize)
+	copy(s[0x68:], l.uuid[:])
+	rand.Read(s[0xec:0xfc]) // s_hash_seed
+	s[0xfc] = 1             // s_def_hash_version: half MD4
+	put32(s[0x160:], 2)     // s_flags: unsigned hashes
+}
+
+func (l *layout) putDescriptor(d []byte, group int64) {
+	const inodesUninitialized, blocksUninitialized, tableZeroed = 0x1, 0x2, 0x4
+	flags := int64(tableZeroed)
+	if group > 0 {
+		flags |= inodesUninitialized
+	}
+	if group > 0 && group < l.groups-1 {
+		flags |= blocksUninitialized
+	}
+	blocks, inodes := l.used(group)
+	put32(d[0x00:], l.blockBitmap(group))
+	put32(d[0x04:], l.inodeBitmap(group))
+	put32(d[0x08:], l.inodeTable(group))
+	put16(d[0x0c:], l.blocksIn(group)-blocks) // bg_free_blocks_count_lo
+	put16(d[0x0e:], l.inodesPerGroup-inodes)  // bg_free_inodes_count_lo
+	put16(d[0x10:], min(inodes, 1))           // bg_used_dirs_count_lo
+	put16(d[0x12:], flags)                    // bg_flags
+	put16(d[0x1c:], l.inodesPerGroup-inodes)  // bg_itable_unused_lo
+	little.PutUint16(d[0x1e:], crc16(l.uuid[:], little.AppendUint32(nil, uint32(group)), d[:0x1e]))
+}
+
+// crc16 is CRC-16/MODBUS.
+func crc16(parts ...[]byte) uint16 {
+	sum := uint16(0xffff)
+	for _, part := range parts {
+		for _, b := range part {
+			sum ^= uint16(b)
+			for range 8 {
+				sum = sum>>1 ^ 0xa001*(sum&1)
+			}
+		}
+	}
+	return sum
+}
+
+func putRootInode(inode []byte, block int64) {
+	put16(inode[0x00:], unix.S_IFDIR|0o755) // i_mode
+	put32(inode[0x04:], blockBytes)         // i_size_lo
+	put16(inode[0x1a:], 2)                  // i_links_count
+	put32(inode[0x1c:], blockBytes/512)     // i_blocks_lo
+	put32(inode[0x28:], block)              // i_block
+}
+
+func rootListing() []byte {
+	const firstBytes, folderType = 12, 2
+	put := func(entry []byte, name string) {
+		put32(entry, rootInode)
+		put16(entry[4:], int64(len(entry)))
+		entry[6], entry[7] = byte(len(name)), folderType
+		copy(entry[8:], name)
+	}
+	listing := make([]byte, blockBytes)
+	put(listing[:firstBytes], ".")
+	put(listing[firstBytes:], "..")
+	return listing
+}
