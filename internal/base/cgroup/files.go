@@ -38,6 +38,7 @@ type version struct {
 	weight        string
 	defaultWeight float64
 	quota         string
+	noQuota       string
 	usage         string
 	usageKey      string
 	usageUnit     time.Duration
@@ -54,7 +55,7 @@ type version struct {
 var version1 = version{
 	join: "tasks", threads: "tasks",
 	weight: "cpu.shares", defaultWeight: 1024,
-	quota: "cpu.cfs_quota_us",
+	quota: "cpu.cfs_quota_us", noQuota: "-1",
 	usage: "cpuacct.usage", usageUnit: time.Nanosecond,
 	memoryLimit: "memory.limit_in_bytes", swapLimit: "memory.memsw.limit_in_bytes",
 	memoryUsed: "memory.usage_in_bytes", memoryEvents: "memory.oom_control",
@@ -65,7 +66,7 @@ var version1 = version{
 var version2 = version{
 	join: "cgroup.procs", threads: "cgroup.threads",
 	weight: "cpu.weight", defaultWeight: 100,
-	quota: "cpu.max",
+	quota: "cpu.max", noQuota: "max",
 	usage: "cpu.stat", usageKey: "usage_usec", usageUnit: time.Microsecond,
 	memoryLimit: "memory.max", swapLimit: "memory.swap.max",
 	memoryUsed: "memory.current", memoryEvents: "memory.events",

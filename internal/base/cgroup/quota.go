@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -16,7 +17,7 @@ import (
 //
 // The kernel applies weights only among threads that wait for the same core. Under a quota cores are idle, and the quota
 // goes to whoever has the most threads. So while several tenants spend a quota, each gets a quota of its own, by
-// weighted max-min fairness. This needs version 2. See journal/outer-limits.md.
+// weighted max-min fairness. See journal/outer-limits.md.
 
 const (
 	// demandGrowth is how much more CPU than in the last round a tenant is assumed to want.
@@ -32,23 +33,49 @@ type quotaShares struct {
 	group       string
 	groupUsage  time.Duration
 	tenantUsage map[*Tenant]time.Duration
+	shares      map[*Tenant]share
+}
+
+// A share is the cores that a tenant may use in a round, and how many of those it has used in advance.
+//
+// A tenant overruns its quota by more the more cores it runs on: the kernel looks at each only once a tick, and forgets
+// the overrun whenever the quota is written.
+type share struct{ cores, debt float64 }
+
+// next returns the share of some cores that follows this one, in whose round a number were used.
+func (s share) next(used, cores float64) share {
+	if s.cores == 0 || math.IsInf(cores, 1) {
+		return share{cores: cores}
+	}
+	return share{cores, min(max(s.debt+used-s.cores, 0), cores*3/4)}
 }
 
 // A demand is the cores that a tenant wants.
 type demand struct{ cores, weight float64 }
 
-// quotaAbove returns the version 2 group above this one that has the lowest CPU quota, if any has one.
-func quotaAbove(group string) (lowest string, cores float64) {
+// quotaAbove returns the group above this one that has the lowest CPU quota, if any has one.
+func (v *version) quotaAbove(group string) (lowest string, cores float64) {
 	for cores = math.Inf(1); group != "/"; {
 		group = filepath.Dir(group)
-		// A group with no quota says "max", and a folder that is no group has no such file.
-		content, _ := os.ReadFile(filepath.Join(group, version2.quota))
-		var quota, period float64
-		if _, err := fmt.Sscan(string(content), &quota, &period); err == nil && quota/period < cores {
-			lowest, cores = group, quota/period
+		if own := v.quotaOf(group); own < cores {
+			lowest, cores = group, own
 		}
 	}
 	return lowest, cores
+}
+
+// quotaOf returns a group's own quota in cores, which is infinite if it has none.
+func (v *version) quotaOf(group string) float64 {
+	// A group with no quota says "max" or -1, and a folder that is no group has no such file.
+	content, _ := os.ReadFile(filepath.Join(group, v.quota))
+	var quota, period uint64
+	if found, _ := fmt.Sscan(string(content), &quota, &period); found == 1 {
+		period, _ = readNumber(filepath.Join(group, "cpu.cfs_period_us"), "")
+	}
+	if period == 0 {
+		return math.Inf(1)
+	}
+	return float64(quota) / float64(period)
 }
 
 // coresPerWeight returns the cap, for each unit of weight, at which the demands fill some cores. A lone demand has none.
@@ -73,30 +100,48 @@ func coresPerWeight(demands []demand, cores float64) float64 {
 
 // shareQuota sets the tenants' quotas by what they have used since the last call.
 func (t *Tree) shareQuota(now time.Time) (err error) {
-	if t.version != &version2 {
-		return nil
-	}
-	group, cores := quotaAbove(t.tops[cpu])
+	group, cores := t.version.quotaAbove(t.tops[cpu])
 	if group == "" && t.quota.group == "" {
 		return nil
 	}
 	weights := t.tenantWeights()
 	last := t.quota
-	t.quota = quotaShares{at: now, group: group, tenantUsage: map[*Tenant]time.Duration{}}
-	if group != "" {
-		t.quota.groupUsage = cpuUsage(group)
-		for tenant := range weights {
-			t.quota.tenantUsage[tenant] = cpuUsage(tenant.path(cpu))
-		}
-	}
+	t.quota = t.measureQuota(now, group, weights)
 	level := math.Inf(1)
 	if group == last.group {
 		level = t.quota.level(last, weights, cores)
 	}
 	for tenant, weight := range weights {
-		err = errors.Join(err, tenant.limitCPU(level*weight))
+		used := float64(t.quota.tenantUsage[tenant]-last.tenantUsage[tenant]) / float64(now.Sub(last.at))
+		next := last.shares[tenant].next(used, level*weight)
+		t.quota.shares[tenant] = next
+		limit := next.cores - next.debt
+		if limit >= cores && t.version == &version1 {
+			limit = math.Inf(1) // it refuses a quota that is higher than the outer one
+		}
+		err = errors.Join(err, tenant.limitCPU(limit))
 	}
 	return err
+}
+
+// measureQuota begins a round under a group's quota, or under none if group is empty.
+func (t *Tree) measureQuota(now time.Time, group string, tenants map[*Tenant]float64) quotaShares {
+	q := quotaShares{at: now, group: group, tenantUsage: map[*Tenant]time.Duration{}, shares: map[*Tenant]share{}}
+	if group == "" {
+		return q
+	}
+	for tenant := range tenants {
+		q.tenantUsage[tenant] = t.version.cpuUsage(tenant.path(cpuacct))
+	}
+	if t.tops[cpu] == t.tops[cpuacct] {
+		q.groupUsage = t.version.cpuUsage(group)
+		return q
+	}
+	// Usage is counted in another hierarchy, which need not have that group. The worker's neighbours are left out.
+	var own syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // fails only on a bad address
+	q.groupUsage = t.version.cpuUsage(t.tops[cpuacct]) + time.Duration(own.Utime.Nano()+own.Stime.Nano())
+	return q
 }
 
 // level is coresPerWeight for what was used since the last round, under a quota of some cores.
@@ -124,14 +169,14 @@ func (t *Tree) tenantWeights() map[*Tenant]float64 {
 	return weights
 }
 
-func cpuUsage(group string) time.Duration {
-	units, _ := readNumber(filepath.Join(group, version2.usage), version2.usageKey) // a group that is gone uses none
-	return time.Duration(units) * version2.usageUnit
+func (v *version) cpuUsage(group string) time.Duration {
+	units, _ := readNumber(filepath.Join(group, v.usage), v.usageKey) // a group that is gone uses none
+	return time.Duration(units) * v.usageUnit
 }
 
 // limitCPU sets a tenant's quota, unless it is nearly that already: each write also refills the current period.
 func (t *Tenant) limitCPU(cores float64) error {
-	quota, text := int64(0), "max"
+	quota, text := int64(0), t.tree.version.noQuota
 	if !math.IsInf(cores, 1) {
 		quota = max(int64(math.Round(cores*quotaPeriod)), leastQuota)
 		text = strconv.FormatInt(quota, 10)
@@ -139,7 +184,7 @@ func (t *Tenant) limitCPU(cores float64) error {
 	if off := quota - t.cpuQuota; max(off, -off) <= quota/32 {
 		return nil
 	}
-	if err := write(t.path(cpu, version2.quota), text); err != nil {
+	if err := write(t.path(cpu, t.tree.version.quota), text); err != nil {
 		return err
 	}
 	t.cpuQuota = quota
