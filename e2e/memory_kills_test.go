@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 func TestACheckThatLostAProcessForMemoryDoesNotPass(t *testing.T) {
@@ -18,7 +17,8 @@ func TestACheckThatLostAProcessForMemoryDoesNotPass(t *testing.T) {
 	ended(t, c.receipt("broken"), api.Killed, api.ReasonMemoryLimit)
 }
 
-func TestKnownACrowdOfSmallProcessesEndsAnOpenBranch(t *testing.T) {
+// Each process is smaller than the branch's supervisor, so the kernel chooses that.
+func TestAnOpenBranchOutlivesACrowdOfSmallProcesses(t *testing.T) {
 	needCgroups(t)
 	needTrueSizes(t)
 	c := up(t, oneOfEach...)
@@ -27,8 +27,12 @@ func TestKnownACrowdOfSmallProcessesEndsAnOpenBranch(t *testing.T) {
 		(dd if=/dev/zero count=1 bs=1M | (head -c 1 >/dev/null; echo; exec sleep 600) &) | read held
 	done; trap '' TERM; kill 0`
 	c.ok("branch", "open", "--id", "crowded")
-	c.try("branch", "exec", "crowded", "--", "sh", "-c", crowd)
-	c.try("branch", "close", "crowded")
-	receipt := c.receipt("crowded")
-	known.Issue(t, receipt.Reason != api.ReasonMemoryLimit, receipt)
+	for range 2 {
+		c.ok("branch", "exec", "crowded", "--", "sh", "-c", "printf x | tee -a work /tmp/a ~/b /dev/shm/c")
+		crowded := c.exits(137, "branch", "exec", "crowded", "--", "sh", "-c", crowd)
+		contains(t, crowded.stderr, "all of its processes were killed")
+	}
+	c.ok("branch", "exec", "crowded", "--", "sh", "-c", "cat /tmp/a ~/b /dev/shm/c >>work")
+	c.ok("branch", "commit", "crowded")
+	contains(t, c.ok("cat", "work"), "xxxxxxxx")
 }

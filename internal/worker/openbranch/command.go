@@ -104,6 +104,7 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	c.moved, b.moveNotice = b.moveNotice, ""
 	l.open.Renew()
 	l.piped++
+	l.started = true
 	l.working.Go(func() {
 		defer b.update(func() { l.piped-- })
 		defer pipes.Close()
@@ -111,7 +112,7 @@ func (b *Branch) start(request *api.ExecRequest) error {
 		pipes.CatchUp()
 		streams[0].flush()
 		streams[1].flush()
-		b.update(func() { b.exit(c) })
+		b.update(func() { b.exit(l, c) })
 		if pipes.Input != nil {
 			pipes.Input.Close()
 		}
@@ -140,12 +141,12 @@ func (b *Branch) follow(l *link, request *api.ExecRequest, p *process) {
 }
 
 // exit keeps a command's last output in case a reply is lost, at the cost of the oldest that is kept.
-func (b *Branch) exit(c *command) {
+func (b *Branch) exit(l *link, c *command) {
 	if c.exitCode = killedCode; c.process.code != nil {
 		c.exitCode = *c.process.code
 	}
 	if c.process.code == nil && !c.process.killed {
-		c.cutOff = errCutOff
+		c.cutOff, l.cutOff = errCutOff, append(l.cutOff, c)
 	}
 	c.process = nil
 	b.exited, b.unread = append(b.exited, c), b.unread+c.output.size()

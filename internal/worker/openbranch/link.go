@@ -35,6 +35,13 @@ type link struct {
 	sending sync.Mutex
 	working sync.WaitGroup
 	piped   int // commands whose pipes are open. Guarded by Branch.mu
+
+	// restarted is set if an earlier supervisor had the same sandbox, files and attempt.
+	restarted bool
+	// The rest is for restart, and guarded by Branch.mu. started is set once a caller's command has been,
+	// and last once the branch has been submitted or has moved away.
+	started, last bool
+	cutOff        []*command
 }
 
 // Supervising returns run, for a command that is the branch's supervisor.
@@ -43,6 +50,14 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		var linked, closed atomic.Bool
+		var current *link
+		var restarted bool
+		command.Restart = func() bool {
+			restarted = b.restart(current)
+			current = nil
+			linked.Store(false)
+			return restarted
+		}
 		typedCalls := command.Socket
 		command.Socket = func(conn io.ReadWriteCloser) {
 			// Nothing else runs in the sandbox until the supervisor has connected.
@@ -51,6 +66,7 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 				return
 			}
 			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*poller.Conn), stop: stop}
+			l.restarted, current = restarted, l
 			closed.Store(b.serve(ctx, l))
 		}
 		result, err := run(ctx, command)
@@ -76,24 +92,21 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 		l.working.Wait()
 	}()
 
-	if l.open.HasScratch() {
+	if !l.restarted && l.open.HasScratch() {
 		b.runOwn(l, l.log[0], "scratch", "restore") // the log has any error
 	}
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if move := l.open.Arrival(); move != nil {
-		b.arrive(move)
-	} else if conflict := l.open.Inherited(); conflict != nil {
-		b.lose(conflict)
-	} else if b.worked {
-		b.lose(&api.BranchConflict{Restarted: true})
+	if !l.restarted {
+		b.begin(l)
 	}
 	b.link, b.began = l, true
 	b.notify()
 	for b.await(l.ctx, b.hasOrder) && l.ctx.Err() == nil {
 		if b.pending == nil && !b.closed {
 			if b.leave(l) {
+				l.last = true
 				b.await(l.ctx, func() bool { return false })
 			}
 			continue
@@ -108,12 +121,24 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 			b.unlocked(func() { conflict = l.open.Commit(message) })
 		}
 		if conflict == nil {
+			l.last = true
 			b.await(l.ctx, func() bool { return false })
 			break
 		}
 		b.lose(conflict)
 	}
 	return false
+}
+
+// begin takes note of how the branch has come to a new sandbox.
+func (b *Branch) begin(l *link) {
+	if move := l.open.Arrival(); move != nil {
+		b.arrive(move)
+	} else if conflict := l.open.Inherited(); conflict != nil {
+		b.lose(conflict)
+	} else if b.worked {
+		b.lose(&api.BranchConflict{Restarted: true})
+	}
 }
 
 func (b *Branch) hasOrder() bool {

@@ -37,6 +37,9 @@ type Command struct {
 	Started func(Probe)
 	// Metered, if set, is called then too. Until the command ends, used returns its CPU time so far.
 	Metered func(used func() time.Duration)
+	// Restart, if set, is asked whether to start the program again after it was killed for lack of memory. Its other
+	// processes and its connections are gone by then, and its scratch space is as it left it.
+	Restart func() bool
 
 	// Tenant names the CPU group and the build cache.
 	Tenant string

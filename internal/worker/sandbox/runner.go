@@ -132,7 +132,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 		command.Metered(s.cpuSoFar)
 	}
 	unwatch := s.watchTemporary(cancel)
-	result, err := s.run(ctx, command)
+	result, err := s.runRestarting(ctx, command)
 	unwatch()
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)

@@ -133,7 +133,9 @@ func (n *initProcess) live() {
 				continue // its command had ended by itself
 			}
 			if !n.knowsTemporary {
-				n.remember(&n.temporary)
+				// This fails if they hold the files of a program that is starting again, and so will the next probe.
+				_, _ = perform(n.temporary.steps)
+				n.temporary.keepAnswers()
 			}
 			n.reap(n.spawn())
 			n.report.usedTemporary = n.temporary.changed()

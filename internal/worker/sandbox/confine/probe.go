@@ -128,6 +128,12 @@ func (p *plan) openProbed(own *ownDescriptors) {
 //go:norace
 func (n *initProcess) remember(p *probe) {
 	n.carryOut(p.steps)
+	p.keepAnswers()
+}
+
+//go:nosplit
+//go:norace
+func (p *probe) keepAnswers() {
 	for i, word := range p.now { //nolint:staticcheck // copy calls the runtime, which reads global variables
 		p.then[i] = word
 	}
