@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -71,6 +72,9 @@ type Tenant struct {
 
 // Enabled reports whether the tree makes real groups.
 func (t *Tree) Enabled() bool { return t.version != nil }
+
+// Tops returns the folders that hold all of the tree's groups. Each is locked with flock until the tree is closed.
+func (t *Tree) Tops() []string { return slices.Compact(slices.Sorted(maps.Values(t.tops))) }
 
 // Tenant returns a tenant's group, and makes it on first use.
 func (t *Tree) Tenant(name string) (*Tenant, error) {

@@ -107,7 +107,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		return nil, err
 	}
 	s.setup.JoinFiles, s.setup.Group = s.group.JoinFiles(), s.group.Folder()
-	s.setup.GroupViews = s.group.Views()
+	s.setup.GroupViews, s.setup.TopGroups = s.group.Views(), r.groups.Tops()
 	if err := s.makeTemporary(r.disk); err != nil {
 		return nil, errors.Join(err, s.group.Remove())
 	}

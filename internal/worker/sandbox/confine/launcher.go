@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -78,20 +79,28 @@ func launch(worker Channel) error {
 	workerDied := make(chan os.Signal, 1)
 	signal.Notify(workerDied, workerDeathSignal)
 	thread := unix.Gettid()
+	var topGroups atomic.Value
+	cleanUp := func() error {
+		err := abortMounts(thread)
+		tops, _ := topGroups.Load().([]string)
+		removeGroups(tops)
+		return err
+	}
 	go func() {
 		<-workerDied
-		exit(abortMounts(thread))
+		exit(cleanUp())
 	}()
 	l, unable := newLauncher()
 	for {
 		body, fds, err := worker.receive()
 		if errors.Is(err, io.EOF) {
-			return abortMounts(thread)
+			return cleanUp()
 		}
 		var setup Setup
 		if err = errors.Join(err, json.Unmarshal(body, &setup)); err != nil {
 			return err
 		}
+		topGroups.Store(setup.TopGroups)
 		if len(fds) > 0 {
 			pidfd, err := 0, unable
 			if err == nil {

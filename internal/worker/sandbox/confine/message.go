@@ -33,6 +33,8 @@ type Setup struct {
 	GroupViews map[string]string
 	// Spare is an empty folder that the launcher may mount on, the same for all of its sandboxes.
 	Spare string
+	// TopGroups are the worker's own cgroups, which the launcher removes if the worker dies. They never change.
+	TopGroups []string
 	// JoinFiles are the cgroup files into which a thread writes 0 to join.
 	JoinFiles []string
 	// Group is a cgroup's folder, or empty. If the kernel can fork into it, that replaces JoinFiles.
