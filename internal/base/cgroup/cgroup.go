@@ -68,6 +68,8 @@ type Tenant struct {
 	memoryLimit int64
 	// cpuQuota is in microseconds for each period. Zero is none.
 	cpuQuota int64
+	// runnable is sampleRunnable's.
+	runnable float64
 }
 
 // Enabled reports whether the tree makes real groups.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -72,4 +74,45 @@ func TestAnOuterQuotaIsSharedByWeight(t *testing.T) {
 		fileHolds(t, top+"/tenant-a/cpu.max", step.wantA)
 		fileHolds(t, top+"/tenant-b/cpu.max", step.wantB)
 	}
+}
+
+func TestAnOverrunIsRepaid(t *testing.T) {
+	s := share{}.next(8, 1)
+	for _, step := range []struct{ used, wantDebt float64 }{{1.25, 0.25}, {1, 0.25}, {0.75, 0}, {0, 0}, {9, 0.75}} {
+		if s = s.next(step.used, 1); s.debt != step.wantDebt {
+			t.Errorf("after using %v of one core, the debt is %v, want %v", step.used, s.debt, step.wantDebt)
+		}
+	}
+}
+
+func TestATenantThatTheOuterQuotaStarvesGetsItsShareUnderVersion1(t *testing.T) {
+	unit := t.TempDir()
+	top := filepath.Join(unit, "top")
+	tree := &Tree{version: &version1, tops: map[string]string{cpu: top, cpuacct: top, memory: top, pids: top}}
+	for name, weight := range map[string]float64{"a": 3, "b": 1} {
+		files := map[string]string{"memory.oom_control": "", pidsLimit: "", "cpu.shares": "", "cpu.cfs_quota_us": ""}
+		fakeGroups(t, filepath.Join(top, FolderName(name)), files)
+		must(t, tree.SetWeight(name, weight))
+		_, err := tree.Tenant(name)
+		must(t, err)
+	}
+	folder, err := os.Open(top)
+	must(t, err)
+	defer folder.Close()
+	tree.openTops = map[string]*os.File{cpuacct: folder}
+	(&Sandbox{tenant: tree.tenants["a"], folder: "sandbox"}).EvictWith(nil)
+
+	runtime.LockOSThread() // this thread stands for the sandbox's, and runs whenever it is looked at
+	defer runtime.UnlockOSThread()
+	for second := range 2 {
+		usage := func(milliseconds int) string { return fmt.Sprint(second * milliseconds * 1e6) }
+		fakeGroups(t, unit, map[string]string{
+			"cpu.cfs_quota_us": "50000", "cpu.cfs_period_us": "50000", "cpuacct.usage": usage(1000),
+			"top/tenant-a/cpuacct.usage": usage(100), "top/tenant-a/sandbox/cpuacct.usage": usage(100),
+			"top/tenant-b/cpuacct.usage": usage(900), "top/tenant-a/sandbox/tasks": fmt.Sprint(syscall.Gettid()),
+		})
+		must(t, tree.shareQuota(time.Unix(int64(second), 0)))
+	}
+	fileHolds(t, top+"/tenant-a/cpu.cfs_quota_us", "75000")
+	fileHolds(t, top+"/tenant-b/cpu.cfs_quota_us", "25000")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -20,7 +21,7 @@ import (
 // weighted max-min fairness. See journal/outer-limits.md.
 
 const (
-	// demandGrowth is how much more CPU than in the last round a tenant is assumed to want.
+	// demandGrowth is how much more CPU than in the last round a tenant is assumed to want, at least.
 	demandGrowth = 1.25
 	// These are the kernel's default period and its smallest quota, in microseconds.
 	quotaPeriod, leastQuota = 100_000, 1000
@@ -151,12 +152,30 @@ func (q quotaShares) level(last quotaShares, weights map[*Tenant]float64, cores 
 	var demands []demand
 	for tenant, weight := range weights {
 		if used := float64(q.tenantUsage[tenant]-last.tenantUsage[tenant]) / elapsed; used > 0 {
-			demands = append(demands, demand{used * demandGrowth, weight})
+			demands = append(demands, demand{max(used*demandGrowth, tenant.sampleRunnable()), weight})
 			others -= used
 		}
 	}
 	// The worker and its neighbours spend the quota too. Yielding all that they take would let them take it all.
 	return coresPerWeight(demands, max(cores-others, cores/2))
+}
+
+// sampleRunnable returns a moving average of how many of a tenant's threads want a core. What it has used says nothing
+// of that while a quota holds it back.
+func (t *Tenant) sampleRunnable() float64 {
+	t.tree.mu.Lock()
+	sandboxes := slices.Collect(maps.Keys(t.sandboxes))
+	t.tree.mu.Unlock()
+	var threads int
+	for _, s := range sandboxes {
+		// Counting costs more than this, and most sandboxes sleep.
+		if used := s.Used(); used != s.cpuAtSample {
+			s.cpuAtSample = used
+			threads += s.Runnable()
+		}
+	}
+	t.runnable = (t.runnable + float64(threads)) / 2
+	return t.runnable
 }
 
 func (t *Tree) tenantWeights() map[*Tenant]float64 {

@@ -22,6 +22,8 @@ type Sandbox struct {
 	evicted     atomic.Bool
 	// cpuSinceRead is HoldsMemory's.
 	cpuSinceRead time.Duration
+	// cpuAtSample is sampleRunnable's.
+	cpuAtSample time.Duration
 }
 
 // NewSandbox makes a group with the given limits.
