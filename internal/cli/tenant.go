@@ -75,8 +75,9 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one run may read (default %d)", limits.DefaultReads))
 	flags.DurationVar(&timeout, "max-timeout", 0, "the longest time limit that a run may ask for (default 24h)")
 	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", fmt.Sprintf("memory of one run (default %s)", humanize.IBytes(limits.DefaultMemoryBytes)))
-	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", fmt.Sprintf("temporary files of one run (default %s), and as much again in its branch (default %s)",
-		humanize.IBytes(limits.DefaultScratchBytes), humanize.IBytes(limits.CommitBytes)))
+	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", fmt.Sprintf(
+		"temporary files of one run (default twice --memory), and as much again in its branch (default %s)",
+		humanize.IBytes(limits.CommitBytes)))
 	flags.Var((*byteSize)(&tenant.CacheBytes), "cache", fmt.Sprintf(
 		"its build cache on each worker (default %s), and as much again for its checks", humanize.IBytes(limits.DefaultCacheBytes)))
 	flags.Uint32Var(&tenant.MaxProcesses, "max-processes", 0, fmt.Sprintf("processes and threads of one run (default %d)", limits.DefaultProcesses))

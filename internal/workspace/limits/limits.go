@@ -39,10 +39,9 @@ const (
 
 // What one sandbox may use, unless its tenant says otherwise.
 const (
-	DefaultMemoryBytes  = 4 << 30
-	DefaultProcesses    = 1024
-	DefaultScratchBytes = 16 << 30
-	DefaultCacheBytes   = 4 << 30
+	DefaultMemoryBytes = 4 << 30
+	DefaultProcesses   = 1024
+	DefaultCacheBytes  = 4 << 30
 )
 
 // Sandbox bounds one command.
@@ -55,12 +54,13 @@ type Sandbox struct {
 	ScratchBytes uint64
 }
 
-// OrDefaults puts the default in place of each zero.
+// OrDefaults puts the default in place of each zero. That of scratch space is twice the memory.
 func (s Sandbox) OrDefaults() Sandbox {
+	memory := cmp.Or(s.MemoryBytes, DefaultMemoryBytes)
 	return Sandbox{
-		MemoryBytes:  cmp.Or(s.MemoryBytes, DefaultMemoryBytes),
+		MemoryBytes:  memory,
 		Processes:    cmp.Or(s.Processes, DefaultProcesses),
-		ScratchBytes: cmp.Or(s.ScratchBytes, DefaultScratchBytes),
+		ScratchBytes: cmp.Or(s.ScratchBytes, 2*min(memory, 1<<61)),
 	}
 }
 
