@@ -76,15 +76,6 @@ func TestAnOuterQuotaIsSharedByWeight(t *testing.T) {
 	}
 }
 
-func TestAnOverrunIsRepaid(t *testing.T) {
-	s := share{}.next(8, 1)
-	for _, step := range []struct{ used, wantDebt float64 }{{1.25, 0.25}, {1, 0.25}, {0.75, 0}, {0, 0}, {9, 0.75}} {
-		if s = s.next(step.used, 1); s.debt != step.wantDebt {
-			t.Errorf("after using %v of one core, the debt is %v, want %v", step.used, s.debt, step.wantDebt)
-		}
-	}
-}
-
 func TestATenantThatTheOuterQuotaStarvesGetsItsShareUnderVersion1(t *testing.T) {
 	unit := t.TempDir()
 	top := filepath.Join(unit, "top")
@@ -102,14 +93,15 @@ func TestATenantThatTheOuterQuotaStarvesGetsItsShareUnderVersion1(t *testing.T) 
 	tree.openTops = map[string]*os.File{cpuacct: folder}
 	(&Sandbox{tenant: tree.tenants["a"], folder: "sandbox"}).EvictWith(nil)
 
-	runtime.LockOSThread() // this thread stands for the sandbox's, and runs whenever it is looked at
+	runtime.LockOSThread() // this thread stands for two of the sandbox's, and runs whenever it is looked at
 	defer runtime.UnlockOSThread()
+	threads := fmt.Sprint(syscall.Gettid(), syscall.Gettid())
 	for second := range 2 {
 		usage := func(milliseconds int) string { return fmt.Sprint(second * milliseconds * 1e6) }
 		fakeGroups(t, unit, map[string]string{
 			"cpu.cfs_quota_us": "50000", "cpu.cfs_period_us": "50000", "cpuacct.usage": usage(1000),
 			"top/tenant-a/cpuacct.usage": usage(100), "top/tenant-a/sandbox/cpuacct.usage": usage(100),
-			"top/tenant-b/cpuacct.usage": usage(900), "top/tenant-a/sandbox/tasks": fmt.Sprint(syscall.Gettid()),
+			"top/tenant-b/cpuacct.usage": usage(900), "top/tenant-a/sandbox/tasks": threads,
 		})
 		must(t, tree.shareQuota(time.Unix(int64(second), 0)))
 	}

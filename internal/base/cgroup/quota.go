@@ -34,21 +34,6 @@ type quotaShares struct {
 	group       string
 	groupUsage  time.Duration
 	tenantUsage map[*Tenant]time.Duration
-	shares      map[*Tenant]share
-}
-
-// A share is the cores that a tenant may use in a round, and how many of those it has used in advance.
-//
-// A tenant overruns its quota by more the more cores it runs on: the kernel looks at each only once a tick, and forgets
-// the overrun whenever the quota is written.
-type share struct{ cores, debt float64 }
-
-// next returns the share of some cores that follows this one, in whose round a number were used.
-func (s share) next(used, cores float64) share {
-	if s.cores == 0 || math.IsInf(cores, 1) {
-		return share{cores: cores}
-	}
-	return share{cores, min(max(s.debt+used-s.cores, 0), cores*3/4)}
 }
 
 // A demand is the cores that a tenant wants.
@@ -113,10 +98,7 @@ func (t *Tree) shareQuota(now time.Time) (err error) {
 		level = t.quota.level(last, weights, cores)
 	}
 	for tenant, weight := range weights {
-		used := float64(t.quota.tenantUsage[tenant]-last.tenantUsage[tenant]) / float64(now.Sub(last.at))
-		next := last.shares[tenant].next(used, level*weight)
-		t.quota.shares[tenant] = next
-		limit := next.cores - next.debt
+		limit := level * weight
 		if limit >= cores && t.version == &version1 {
 			limit = math.Inf(1) // it refuses a quota that is higher than the outer one
 		}
@@ -127,7 +109,7 @@ func (t *Tree) shareQuota(now time.Time) (err error) {
 
 // measureQuota begins a round under a group's quota, or under none if group is empty.
 func (t *Tree) measureQuota(now time.Time, group string, tenants map[*Tenant]float64) quotaShares {
-	q := quotaShares{at: now, group: group, tenantUsage: map[*Tenant]time.Duration{}, shares: map[*Tenant]share{}}
+	q := quotaShares{at: now, group: group, tenantUsage: map[*Tenant]time.Duration{}}
 	if group == "" {
 		return q
 	}
