@@ -7,6 +7,8 @@ Only the chosen options were built, unless a figure is given. Figures are CPU ti
 
 ## Temporary files
 
+Superseded by [scratch-volumes](scratch-volumes.md).
+
 | option | verdict |
 | --- | --- |
 | a loop device or project quotas | a hard limit, but they need root or a prepared disk |
@@ -45,7 +47,16 @@ A run now goes on after the kernel kills one of its processes. That was not enou
 | after `MADV_NOHUGEPAGE` and `MADV_DONTNEED` | 21 to 25 MB, since a fault still maps a whole huge page |
 | **with the mapping first cut into pieces of 1 MiB** | 7 to 8 MB |
 
-Lowering its `oom_score_adj` would be exact, but commands inherit that, and it is what keeps the kernel from choosing the worker. So a crowd of processes that are each under 8 MB can still end a branch.
+Lowering its `oom_score_adj` would be exact, but commands inherit that, and it is what keeps the kernel from choosing the worker. So a crowd of processes that are each under 8 MB still gets the supervisor killed.
+
+| option, of which only the last was built | verdict |
+| --- | --- |
+| lower the supervisor's score, and have each command raise its own | needs a writable `/proc`, through which a program could lower it |
+| have the worker raise each command's score before it starts | a second program and a round trip for every command |
+| raise the supervisor's score only while it forks | a fork at the limit is just when the kernel chooses |
+| **start the supervisor again in the same sandbox** | costs nothing until it happens, and changes no guard. The branch keeps its files and loses its processes |
+
+A supervisor that dies before it has started a command is not started again, so there is no loop.
 
 ## What it costs
 

@@ -17,7 +17,9 @@ Each bounds what they hold. The second is read only once the first is too high, 
 
 The price is that a run which wrote and deleted four times the free room is killed if something other than scratch files fills the disk meanwhile.
 
-**Still open.** The kernel drops the count of a process that nobody waits for (`workers/nameless-files-fill-the-disk:unreaped`). A worker that is not root cannot read the count of one that is not dumpable, and tmpfs counts nothing.
+[Volumes](../scratch-volumes.md) have replaced all of this for `/tmp` and `$HOME`. It still guards `/cache`.
+
+**Still open there.** The kernel drops the count of a process that nobody waits for (`workers/nameless-files-fill-the-disk:cache-unreaped`). A worker that is not root cannot read the count of one that is not dumpable, and tmpfs counts nothing.
 The `io` controller of cgroups v2 would keep the count.
 
 ## Found beside it
