@@ -29,7 +29,7 @@ func (s *sandbox) readyToRestart() bool {
 		err = s.device.Sweep()
 	}
 	for _, socket := range s.sockets {
-		err = errors.Join(err, makeReady(socket))
+		err = errors.Join(err, socket.dropQueued())
 	}
 	return err == nil
 }

@@ -6,9 +6,13 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// attachTimeout bounds the search for a device that no other process is taking.
+const attachTimeout = 30 * time.Second
 
 // loops attaches files to loop devices. It is safe for concurrent use.
 type loops struct {
@@ -62,6 +66,7 @@ func (l *loops) attach(image *os.File) (*os.File, error) {
 	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	deadline := time.Now().Add(attachTimeout)
 	for {
 		device, err := l.openFree()
 		if err == nil {
@@ -72,7 +77,8 @@ func (l *loops) attach(image *os.File) (*os.File, error) {
 		}
 		device.Close()
 		// With these, another process has just taken the device, or is giving it up.
-		if !errors.Is(err, unix.EBUSY) && !errors.Is(err, unix.ENXIO) {
+		contended := errors.Is(err, unix.EBUSY) || errors.Is(err, unix.ENXIO)
+		if !contended || time.Now().After(deadline) {
 			return nil, fmt.Errorf("attach a loop device: %w", err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -159,9 +160,11 @@ func (v *Volume) usageAt(path string) (u usage, ok bool) {
 
 // stored returns the room that the volume now takes on the disk.
 func (v *Volume) stored() int64 {
-	var image unix.Stat_t
-	_ = unix.Fstat(int(v.image.Fd()), &image) // a closed one takes none
-	return image.Blocks * 512
+	image, err := v.image.Stat()
+	if err != nil {
+		return 0 // it is closed
+	}
+	return image.Sys().(*syscall.Stat_t).Blocks * 512
 }
 
 // failed reports whether the disk has refused one of the volume's writes. A program learns of that only from fsync,
