@@ -17,7 +17,7 @@ func TestARunAsksForItsOwnLimits(t *testing.T) {
 	shown := c.ok("run", "--memory", "256MiB", "--max-processes", "99", "--", "sh", "-c", "touch f; "+showLimits)
 	contains(t, shown, "268435456 100\n")
 	contains(t, shown, "1073741824 1025 for the check\n")
-	for flag, most := range map[string]string{"--memory=2GiB": "1.0 GiB", "--scratch=1TiB": "16 GiB", "--max-processes=1025": "1024"} {
+	for flag, most := range map[string]string{"--memory=2GiB": "1.0 GiB", "--scratch=1TiB": "2.0 GiB", "--max-processes=1025": "1024"} {
 		contains(t, c.exits(2, "run", flag, "--", "true").stderr, "over the "+most)
 	}
 

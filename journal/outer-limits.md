@@ -26,14 +26,30 @@ over what it used in the last half second. What the worker itself spends is take
 | --- | --- |
 | weights alone | 26% |
 | quotas, lifted whenever all demands fit | 48%, and 59% in a run that was traced |
-| quotas, kept while two tenants use CPU (chosen) | 63% |
+| quotas, kept while two tenants use CPU | 63% |
 | a cpuset in place of the outer quota, for comparison | 74% and 75% |
 
 Each figure is one run, under QEMU on a crowded host, so the difference between the middle rows may be noise.
 The trace is the reason for the choice. It showed no quotas in seven samples of ten: a capped tenant uses little, so its demand seemed to fit.
-The emulated worker spent about 40% of the quota itself. Nothing was measured on real hardware.
+The emulated worker spent about 40% of the quota itself.
 
-Version 1 is left out: it refuses a quota above its parent's, and may count usage in another hierarchy.
+### Demand
+
+A trace on real cores under version 1 showed why 63% was still short. A tenant that the outer quota starves uses little, so it seemed to want little, and regained only a quarter in each round.
+Demand is now at least the tenant's runnable threads, averaged over rounds. The first guess had been another: that a tenant with many threads overruns its quota, which the kernel forgets at each write.
+
+| design | v1, a quota of one core | v1, half a core | v2 under QEMU |
+| --- | ---: | ---: | ---: |
+| weights alone | 12% | | 26% |
+| demand by use, and overruns repaid | 53% | 55% | |
+| demand by threads, and overruns repaid | 74% | 74% | 74% |
+| **demand by threads** | 76% | 77% | 74% |
+
+Each is one run of 10 to 20 s, on eight quiet cores. Repaying gained nothing, so it was removed.
+
+Version 1 refuses a quota above its parent's, so such a tenant gets none. It also refuses to lower the parent's below a tenant's.
+Where it counts usage in another hierarchy, the worker's own CPU stands for all that is not the tenants'.
+
 Having the worker make a cpuset was not tried. It cannot express half a core, and workers on one machine would choose the same cores.
 
 ## A shell beside the worker

@@ -5,4 +5,6 @@ ARG BASE=python:3.13-bookworm
 FROM $BASE
 COPY branchyard /usr/local/bin/branchyard
 VOLUME /var/lib/branchyard
+# `doctor` tries an overlay in the temporary folder, which cannot be done on the container's own.
+ENV TMPDIR=/var/lib/branchyard
 ENTRYPOINT ["/usr/local/bin/branchyard"]

@@ -327,3 +327,4 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A run from a stale snapshot died when that was collected](snapshot-collected-under-a-run.md) | snapshots | fixed |
 | [An older worker landed a run without its snapshot](older-worker-ignores-snapshot.md) | snapshots | fixed |
 | [Gaps in the lazy repository](gaps-in-the-lazy-repository.md) | git | fixed |
+| [Killed workers left their cgroups](killed-workers-leave-cgroups.md) | workers | fixed |
