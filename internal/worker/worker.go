@@ -156,6 +156,9 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	if unusable != nil {
 		beat.DiskLow, beat.Note = true, "its disk takes no new files: "+unusable.Error()
 	}
+	if err := w.runner.Unusable(); err != nil {
+		beat.Problem = "it cannot make sandboxes: " + err.Error()
+	}
 	if w.cutOff.Load() {
 		beat.Problem = "it cannot reach a majority of some shard's stores, though they are up"
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
@@ -17,6 +18,8 @@ type launcher struct {
 	process *os.Process
 	control confine.Channel
 	ended   chan struct{}
+	// failure is why it last could not be started, until it has been.
+	failure atomic.Pointer[error]
 }
 
 // launch asks for a new init, and returns the channel on which the answer will come.
@@ -30,9 +33,30 @@ func (l *launcher) launch(setup *confine.Setup) (confine.Channel, error) {
 		l.reap()
 	}
 	if err := l.start(); err != nil {
+		l.failure.Store(&err)
 		return confine.Channel{}, fmt.Errorf("start the launcher: %w", err)
 	}
 	return l.request(setup)
+}
+
+// retry starts a launcher that could not be started. No command may come to do that, once the failure is known.
+func (l *launcher) retry() {
+	if l.failure.Load() == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.process == nil {
+		_ = l.start() // the failure stands
+	}
+}
+
+// Unusable says why no sandbox can be made, once a command has found that. It does not wait.
+func (r *Runner) Unusable() error {
+	if failure := r.launcher.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 func (l *launcher) request(setup *confine.Setup) (confine.Channel, error) {
@@ -69,6 +93,7 @@ func (l *launcher) start() error {
 		return err
 	}
 	l.process, l.control, l.ended = process, control, ended
+	l.failure.Store(nil)
 	return nil
 }
 

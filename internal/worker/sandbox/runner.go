@@ -229,6 +229,7 @@ func (r *Runner) repeat(do func(now time.Time)) {
 func (r *Runner) sweepPool(now time.Time) {
 	r.pool.evict(func(s *sandbox) bool { return s.expired(now) })
 	r.pool.fade()
+	r.launcher.retry()
 }
 
 func (r *Runner) maintainCaches(now time.Time) {
