@@ -104,3 +104,13 @@ func TestAStashFromBeforeARefreshUndoesNoCommit(t *testing.T) {
 	}
 	c.ok("branch", "close", id)
 }
+
+func TestWhatGitShowsCountsTowardTheQuotaOfReads(t *testing.T) {
+	c := upSmall(t)
+	c.sh("for n in $(seq 30); do echo $n > $n; done")
+	c.ok("tenant", "set", "frugal", "--max-reads", "20")
+	receipt := c.run("git log -p || true", "--tenant", "frugal")
+	if receipt.Outcome != api.Aborted || !strings.Contains(receipt.Detail, "git") {
+		t.Errorf("got %v", receipt)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 )
 
@@ -15,14 +16,17 @@ import (
 // dependOn records the read of a file whose content is about to be shown. The repository may be behind the branch, so
 // it fails if the file has changed in between.
 func (r *Repository) dependOn(path string) error {
+	if !r.Rules().CanRead(path) {
+		return nil // nothing of it is shown
+	}
+	if err := r.readFiles([]string{path}); err != nil {
+		return err
+	}
 	if r.Checkout != nil {
 		return r.Branch.DependOnPast(path)
 	}
-	if err := r.Branch.NoteReads([]string{path}); err != nil {
-		return err
-	}
 	shown, version := r.shownVersion.Load(), r.Branch.Version()
-	if shown == version || !r.Rules().CanRead(path) {
+	if shown == version {
 		return nil
 	}
 	if differ, err := r.filesDiffer([]string{path}, shown, version); !differ {
@@ -85,8 +89,10 @@ func (c *call) readNames() (found bool, files []string, err error) {
 
 // readFiles records reads that count toward the quota.
 func (r *Repository) readFiles(paths []string) error {
+	asGit := branch.FS{Branch: r.Branch, Program: func() string { return "git" }}
 	for _, path := range paths {
-		if _, err := r.fs.Stat(path); err != nil {
+		_, err := asGit.Stat(path)
+		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR) {
 			return err
 		}
 	}
