@@ -114,3 +114,12 @@ func TestWhatGitShowsCountsTowardTheQuotaOfReads(t *testing.T) {
 		t.Errorf("got %v", receipt)
 	}
 }
+
+func TestACheckDoesNotPassOnACloneThatFailed(t *testing.T) {
+	c := upSmall(t)
+	c.put("dir/f", "1\n")
+	for _, source := range []string{".", "file:///workspace"} {
+		c.ok("tenant", "set", "default", "--required-check", "git clone "+source+" /tmp/c; ! grep -r SECRET /tmp/c/dir")
+		ended(t, c.run("echo SECRET > dir/f"), api.Aborted, "check_failed")
+	}
+}

@@ -70,6 +70,9 @@ func run(args []string) error {
 	nested := forgetCaller()
 	become := func(args ...string) error { return syscall.Exec(git, append([]string{git}, args...), os.Environ()) }
 	c, err := parseCommand(args)
+	if err == nil && c.clonesWorkspace() {
+		return c.clone(git, args)
+	}
 	if err != nil || c.needsNoRepository() {
 		return become(args...)
 	}
@@ -160,6 +163,24 @@ func (c *command) needsNoRepository() bool {
 	return slices.Contains([]string{"", "clone", "init", "help", "version", "merge-file", "check-ref-format"}, c.name) ||
 		slices.Contains(c.options, "--help") || slices.Contains(c.options, "--version") ||
 		c.name == "diff" && hasOption(c.args, "--no-index")
+}
+
+func (c *command) clonesWorkspace() bool {
+	return c.name == "clone" && slices.ContainsFunc(operands(c.args), func(word string) bool {
+		path := resolve(c.dir, strings.TrimPrefix(word, "file://"))
+		return path == confine.Workspace || path == gitDir
+	})
+}
+
+// clone fails once a directory has changed since the import. A check must not go on to find nothing wrong in the copy.
+func (c *command) clone(git string, args []string) (err error) {
+	if c.worker, err = dial(); err != nil {
+		return err
+	}
+	c.asks = true
+	cloning := process{exec.Command(git, args...)}
+	cloning.Stdin, cloning.Stdout, cloning.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return c.reportFailure(cloning.run())
 }
 
 // A location is what a command works on.
