@@ -39,10 +39,20 @@ The packs give the gain for `log -p -- FILE`, and the cache the others. A run no
 | --- | --- |
 | git prefers its own copy of a blob, so after `git add` of equal content it never asked for the file | such a command first counts the run's own objects as served |
 | a file that was deleted after the repository was made, but before git showed it, passed for unchanged | the two versions are compared |
-| a sixth attempt was shown a replaced file on purpose, since it must not lose | its command first runs unseen, which reserves what it shows, until the repository has caught up |
+| a sixth attempt was shown a replaced file on purpose, since it must not lose | it is refused the file, and the command is tried again |
 | after a refresh, `checkout stash -- .` undid others' commits. That is what a clone does, and it was validated, but no agent means it | refused. Moving the stash would have dropped its side of a merge |
 
-An agent that refreshes is never stopped. If a file changes just as git shows it, that one command fails, and the next succeeds.
+## A file that changes while git runs
+
+That is a conflict for an ordinary attempt. A sixth one must go on, and so must an agent that refreshes. Beside a rival that appended ten times a
+second, such an agent's diff of 400 files died of SIGBUS three times in three.
+
+| option | verdict |
+| --- | --- |
+| run the command once unseen, which records what it will show | Built, and last in 8910d44d. It doubles the time, and `git log -p \| head` reads the whole history |
+| **hold back the first 256 KiB of output, and try again** | Chosen. It costs one more process |
+
+The command still exits 135 if it has printed more, writes to a terminal, reads its input or is `/usr/bin/git`. It shows nothing stale, and the next one starts from the head.
 
 Still covered only by `read_history`: that no later commit exists, and so which files a comparison leaves out. Ids in `diff --raw` are not reads,
 nor is a tree that is named by its id or on `cat-file`'s input.

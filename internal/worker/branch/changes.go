@@ -37,11 +37,12 @@ func (b *Branch) DependOnPast(path string) error {
 	})
 }
 
-// RefusePast returns the error for showing a file as it was at the origin, when it has been read since and differs.
-func (b *Branch) RefusePast(path string) error {
+// RefusePast returns the error for showing a file as it was at a version, when it has changed since. There is none if
+// the branch itself still shows it so, as a merge rule may allow.
+func (b *Branch) RefusePast(path string, version uint64) error {
 	return b.do(nil, "read the history of", path, func() error {
 		e, err := b.find(path, excusable)
-		if err != nil {
+		if err != nil || e.wasFile() && e.base.Version <= version {
 			return err
 		}
 		return b.refusePast(e)
@@ -57,11 +58,11 @@ func (b *Branch) refusePast(e *entry) error {
 	return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(e.path), Version: cmp.Or(e.base.GetVersion(), b.version)}}})
 }
 
-// MustNotLose reports whether the attempt has the token, and so holds all that it reads.
-func (b *Branch) MustNotLose() bool {
+// MustNotStop reports whether a conflict may not end the attempt: it has the token, or its agent refreshes.
+func (b *Branch) MustNotStop() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.guard.Token
+	return b.refreshes || b.guard.Token
 }
 
 var errHistoryMoved = withErrno(errors.New("it has just changed, so ask again"), syscall.EAGAIN)

@@ -85,9 +85,8 @@ type Reply struct {
 	// Supplied says that the workspace's repository is the worker's, and not one that the agent or an import made.
 	Supplied bool
 	Checking bool
-	// MustNotLose says so of the attempt. Outdated says that since the last Open, git was refused a file which had
-	// changed after the repository last moved.
-	MustNotLose, Outdated bool
+	// MustNotStop says that a conflict may not end the attempt.
+	MustNotStop bool
 	// Trunk is the id of the newest commit that has landed.
 	Trunk string
 	Token string
@@ -121,7 +120,7 @@ func (r *Request) fields() []any {
 
 func (r *Reply) fields() []any {
 	return []any{
-		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotLose, &r.Outdated,
+		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotStop,
 		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs,
 	}
 }

@@ -67,8 +67,7 @@ func (c *call) open() error {
 	if c.FollowsFiles || c.ShowsContent && c.Shape == gitcall.NoIndex && c.Checkout == nil {
 		c.ReadHistory()
 	}
-	c.reply.Outdated = c.outdated.Swap(false)
-	c.reply.MustNotLose = c.Branch.MustNotLose()
+	c.reply.MustNotStop = c.Branch.MustNotStop()
 	listsNames, identified, err := c.readNames()
 	if err != nil {
 		return err

@@ -32,8 +32,7 @@ func (r *Repository) dependOn(path string) error {
 	if differ, err := r.filesDiffer([]string{path}, shown, version); !differ {
 		return err
 	}
-	r.outdated.Store(true)
-	return r.Branch.RefusePast(path)
+	return r.Branch.RefusePast(path, shown)
 }
 
 // serveCopies serves every object that git has written in this run. Git prefers its own copy of one, and so would show

@@ -53,10 +53,8 @@ type Repository struct {
 	supplying sync.Mutex
 	current   atomic.Pointer[state]
 	objects   table
-	// shownVersion is the trunk's head, or the one that it is moving to. outdated says that a file was refused to
-	// git, since it has changed after that.
+	// shownVersion is the trunk's head, or the one that it is moving to.
 	shownVersion atomic.Uint64
-	outdated     atomic.Bool
 
 	// calling is held by a call on the socket, and guards the rest.
 	calling   sync.Mutex

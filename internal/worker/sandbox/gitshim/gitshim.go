@@ -42,6 +42,11 @@ func Main(program string, args []string) int {
 		fmt.Fprintln(os.Stderr, "fatal:", err)
 		return exitFatal
 	}
+	return exitCode(exit)
+}
+
+// exitCode returns the one that a shell would.
+func exitCode(exit *exec.ExitError) int {
 	if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
 		return exitFatal + int(status.Signal())
 	}
@@ -100,9 +105,8 @@ func run(args []string) error {
 	if err == nil && !opened.Supplied {
 		return become(args...)
 	}
-	mayRehearse := c.showsContent() && !nested && os.Getenv(rehearsalVariable) == ""
-	if err == nil && mayRehearse && opened.MustNotLose && !opened.Checking {
-		opened, err = c.rehearse(args, request)
+	if err == nil && opened.MustNotStop && !opened.Checking && !nested && c.mayRetry() {
+		return c.retry(args, opened.Trunk)
 	}
 	if err == nil {
 		err = c.execute(request, opened)

@@ -2,13 +2,10 @@ package gitshim
 
 import (
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 
-	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
 // logOptions are those of git log that are known to show nothing of what a file holds. One that is missing here costs
@@ -96,24 +93,4 @@ func (c *command) listedDirs() (dirs []string) {
 		}
 	}
 	return dirs
-}
-
-// rehearsalVariable is set for a git whose output nobody sees.
-const rehearsalVariable = "BRANCHYARD_GIT_REHEARSAL"
-
-// rehearse runs the command unseen until the repository has caught up with every file that it shows, and returns the
-// last reply to the request. It is for an attempt that must not lose, which holds a file from its first read.
-func (c *command) rehearse(args []string, request *gitcall.Request) (*gitcall.Reply, error) {
-	if c.name == "format-patch" { // it would leave files
-		args = slices.Concat(args[:len(args)-len(c.args)], []string{"--stdout"}, c.args)
-	}
-	for {
-		rehearsal := exec.Command(confine.BinaryDir+"/branchyard", args...)
-		rehearsal.Args[0], rehearsal.Env = "git", append(os.Environ(), rehearsalVariable+"=1")
-		_ = rehearsal.Run() // it fails at a file that has changed, and any other failure will come again
-		again, err := c.worker.call(gitcall.Open, request)
-		if err != nil || !again.Outdated {
-			return again, err
-		}
-	}
 }
