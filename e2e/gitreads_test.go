@@ -123,3 +123,18 @@ func TestACheckDoesNotPassOnACloneThatFailed(t *testing.T) {
 		ended(t, c.run("echo SECRET > dir/f"), api.Aborted, "check_failed")
 	}
 }
+
+// The reader holds git up within the first file, until the second has changed.
+func TestALongDiffGoesOnWhenAFileChangesUnderIt(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("first", "1\n")
+	c.sh("seq 200000 > a; echo old > z")
+	const reader = "{ dd bs=1000 count=300 iflag=fullblock > /tmp/diff; " + awaitRival +
+		"\nbranchyard message receive go --wait 5m </dev/null; cat >> /tmp/diff; }"
+	const script = "branchyard refresh; git diff 0000001 HEAD | " + reader + "; git diff 0000001 HEAD | cmp - /tmp/diff"
+	receipt := c.race("long", script+"; tail -n1 /tmp/diff > seen", "echo new > z; branchyard message send go now")
+	if receipt.Outcome != api.Committed || receipt.Attempts != 1 {
+		t.Fatalf("got %v\n%s", receipt, c.ok("logs", "long"))
+	}
+	c.prints("+new\n", "cat", "seen")
+}

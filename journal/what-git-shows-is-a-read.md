@@ -50,9 +50,10 @@ second, such an agent's diff of 400 files died of SIGBUS three times in three.
 | option | verdict |
 | --- | --- |
 | run the command once unseen, which records what it will show | Built, and last in 8910d44d. It doubles the time, and `git log -p \| head` reads the whole history |
-| **hold back the first 256 KiB of output, and try again** | Chosen. It costs one more process |
+| hold back the first 256 KiB of output, and try again | That diff is longer, and still died |
+| **the same, and go on past what was printed if the next try repeats it** | Chosen. It costs one more process |
 
-The command still exits 135 if it has printed more, writes to a terminal, reads its input or is `/usr/bin/git`. It shows nothing stale, and the next one starts from the head.
+The command still fails if the next try differs, or if it writes to a terminal, reads its input or is `/usr/bin/git`. It shows nothing stale, and the next one starts from the head.
 
 Still covered only by `read_history`: that no later commit exists, and so which files a comparison leaves out. Ids in `diff --raw` are not reads,
 nor is a tree that is named by its id or on `cat-file`'s input.

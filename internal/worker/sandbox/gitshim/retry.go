@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
@@ -35,31 +36,11 @@ func (c *command) mayRetry() bool {
 	return c.showsContent() && !toTerminal && !takesInput && !makesFiles && os.Getenv(retriedVariable) == ""
 }
 
-// retry runs the command until it is refused no file, or has printed too much to take back.
+// retry runs the command until it is refused no file, or contradicts what it has printed.
 func (c *command) retry(args []string, trunk string) error {
+	output := &printed{digest: xxhash.New()}
 	for {
-		try := exec.Command(confine.BinaryDir+"/branchyard", args...)
-		try.Args[0], try.Env = "git", append(os.Environ(), retriedVariable+"=1")
-		try.Stdin, try.Stderr = os.Stdin, os.Stderr
-		try.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-		output, err := try.StdoutPipe()
-		if err != nil {
-			return err
-		}
-		if err := try.Start(); err != nil {
-			return err
-		}
-		held, err := io.ReadAll(io.LimitReader(output, heldBytes))
-		if err != nil {
-			return err
-		}
-		if len(held) == heldBytes {
-			if _, err := io.Copy(os.Stdout, io.MultiReader(bytes.NewReader(held), output)); err != nil {
-				return err
-			}
-			return try.Wait()
-		}
-		result := try.Wait()
+		held, result := output.try(args)
 		if wasRefusedAFile(result) {
 			opened, err := c.worker.call(gitcall.Open, &gitcall.Request{})
 			if err == nil && opened.Trunk != trunk {
@@ -67,9 +48,51 @@ func (c *command) retry(args []string, trunk string) error {
 				continue
 			}
 		}
-		_, err = os.Stdout.Write(held)
+		_, err := os.Stdout.Write(held)
 		return cmp.Or(result, err)
 	}
+}
+
+var errChangedMeanwhile = errors.New("another run changed these files while they were printed: run the command again")
+
+// printed describes the output that cannot be taken back.
+type printed struct {
+	size   int64
+	digest *xxhash.Digest
+}
+
+// try runs the command once. It returns the output that it has held back.
+func (p *printed) try(args []string) (held []byte, err error) {
+	git := exec.Command(confine.BinaryDir+"/branchyard", args...)
+	git.Args[0], git.Env = "git", append(os.Environ(), retriedVariable+"=1")
+	git.Stdin, git.Stderr = os.Stdin, os.Stderr
+	git.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	output, err := git.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := git.Start(); err != nil {
+		return nil, err
+	}
+	if held, err = p.resume(output); err != nil {
+		return nil, err
+	}
+	return held, git.Wait()
+}
+
+// resume skips what has been printed. It returns the rest if that is short, and otherwise prints it.
+func (p *printed) resume(output io.Reader) (held []byte, err error) {
+	repeated := xxhash.New()
+	if _, err := io.CopyN(repeated, output, p.size); err != nil || repeated.Sum64() != p.digest.Sum64() {
+		return nil, errChangedMeanwhile
+	}
+	held, err = io.ReadAll(io.LimitReader(output, heldBytes))
+	if err != nil || len(held) < heldBytes {
+		return held, err
+	}
+	size, err := io.Copy(io.MultiWriter(os.Stdout, p.digest), io.MultiReader(bytes.NewReader(held), output))
+	p.size += size
+	return nil, err
 }
 
 func wasRefusedAFile(err error) bool {
