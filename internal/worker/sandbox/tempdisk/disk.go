@@ -25,6 +25,7 @@ type Disk struct {
 	maxSpare  int
 	freeBytes func() (int64, error)
 	counting  sync.WaitGroup
+	empties   emptySchedule
 
 	mu sync.Mutex
 	// spare has empty volumes that no sandbox uses, oldest first.

@@ -44,7 +44,8 @@ type User struct {
 	// highestFree is the most room that the disk was seen to have since it began.
 	highestFree int64
 	// held is what its volume was last found to hold.
-	held int64
+	held     int64
+	hasFiles bool
 }
 
 // tenant holds what one tenant has on the disk.
@@ -86,6 +87,24 @@ func (v *Volume) Check() error {
 	return nil
 }
 
+// An emptySchedule says when to count the volumes in which no file has been seen, as most are. Files threaten the disk
+// only once they reach it, which one call shows.
+type emptySchedule struct {
+	skipped int
+	// highestFree is the most room that the disk has had since they were last counted.
+	highestFree int64
+}
+
+func (s *emptySchedule) due(free int64) bool {
+	const mostSkipped, lowBytes = 40, 2 << 30
+	s.skipped, s.highestFree = s.skipped+1, max(s.highestFree, free)
+	if s.skipped <= mostSkipped && free > lowBytes && free > s.highestFree/32*31 {
+		return false
+	}
+	*s = emptySchedule{highestFree: free}
+	return true
+}
+
 // A holder is one tenant's part in one call of Enforce.
 type holder struct {
 	tenant  *tenant
@@ -96,16 +115,16 @@ type holder struct {
 
 // Enforce stops the commands of tenants that hold too much. It is to be called a few times a second, by one goroutine.
 func (d *Disk) Enforce() {
-	holders := d.holders()
-	var heldByAll, unwritten int64
-	for _, h := range holders {
-		unwritten += h.countUsers()
-		d.countOrphans(h)
-		heldByAll += h.bytes
-	}
 	free, err := d.freeBytes()
 	if err != nil {
 		return // a disk that cannot be measured takes no writes either
+	}
+	holders, withEmpty := d.holders(), d.empties.due(free)
+	var heldByAll, unwritten int64
+	for _, h := range holders {
+		unwritten += h.countUsers(withEmpty)
+		d.countOrphans(h)
+		heldByAll += h.bytes
 	}
 	free -= unwritten
 	d.mu.Lock()
@@ -135,14 +154,16 @@ func (d *Disk) holders() (holders []*holder) {
 
 // countUsers adds what the tenant's commands hold, and returns how much of that has yet to reach the disk.
 // It stops those that have lost a write.
-func (h *holder) countUsers() (unwritten int64) {
+func (h *holder) countUsers(withEmpty bool) (unwritten int64) {
 	for _, user := range h.users {
 		v := user.Volume
-		if v == nil {
+		if v == nil || !user.hasFiles && !withEmpty {
+			h.bytes += user.held
 			continue
 		}
 		inside, _ := v.usageAt(user.Root + "/tmp") // a sandbox that is gone holds nothing
-		if inside.files > 0 && v.failed() {
+		user.hasFiles = inside.files > 0
+		if user.hasFiles && v.failed() {
 			user.Stop(errLostWrite)
 		}
 		stored := v.stored()

@@ -96,6 +96,22 @@ func TestFilesCountBeforeTheyReachTheDisk(t *testing.T) {
 	r.expectStopped(14, "writer")
 }
 
+func TestEmptyVolumesAreCountedOnceTheDiskLosesRoom(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	r := newTrial(t, t.TempDir())
+	v, _ := r.fill(1)
+	user := &User{Volume: v, Root: pathOf(v.mount)}
+	r.watch("writer", user)
+	r.expectStopped(100 << 10)
+	if user.held != 0 {
+		t.Error("a volume was counted though the disk had lost no room")
+	}
+	r.expectStopped(95 << 10)
+	if user.held < 1<<20 {
+		t.Errorf("after the disk lost a twentieth, the volume counts for %d bytes", user.held)
+	}
+}
+
 func TestAVolumeThatOutlivesItsSandboxCountsForItsTenant(t *testing.T) {
 	hosttest.NeedLoopDevices(t)
 	r := newTrial(t, t.TempDir())
