@@ -93,3 +93,16 @@ func TestAutoApply(t *testing.T) {
 	contains(t, c.ok("diff", "quota"), "+kept\n")
 	c.ok("verify")
 }
+
+func TestAutoApplyUnderARuleWithACheck(t *testing.T) {
+	c := up(t)
+	c.ok("tenant", "set", "default", "--allow-apply")
+	c.put("table", "1\n")
+	c.setPolicy("[[merge]]\npath = \"table\"\nrule = \"lines\"\ncheck = \"echo CHECKED\"\n")
+	c.ok("run", "--detach", "--auto-apply", "--id", "edit", "--", "sh", "-ec", "echo 2 >> table; echo PAID")
+	eventually(t, "it has printed two lines", func() bool { return strings.Count(c.ok("logs", "edit"), "\n") >= 2 })
+	if log := c.ok("logs", "edit"); log != "PAID\nCHECKED\n" {
+		t.Fatalf("got %q", log)
+	}
+	c.endsFor("", c.receipt("edit"))
+}

@@ -66,7 +66,7 @@ func (s *session) land(staged func()) error {
 		if err := s.sealWork(); err != nil {
 			return err
 		}
-		if !s.spec.DryRun && s.branch.LacksRuleChecks() {
+		if !s.dry() && s.branch.LacksRuleChecks() {
 			return s.againWithRuleChecks()
 		}
 		checks, err := s.checksToRun()
