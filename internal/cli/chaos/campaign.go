@@ -73,7 +73,7 @@ func RunCampaign(ctx context.Context, options Options) (report *CampaignReport, 
 			return err
 		}
 		fmt.Fprintf(t.progress, "checking %d runs, and verifying every replica\n", len(load.runs)+len(load.singles))
-		return load.judge(ctx, report)
+		return load.check(ctx, report)
 	})
 	return report, err
 }
@@ -166,83 +166,34 @@ func (l *queuedLoad) pulse() {
 	}
 }
 
-func (l *queuedLoad) judge(ctx context.Context, report *CampaignReport) error {
+// check collects how the load ended, judges that, and verifies the replicas.
+func (l *queuedLoad) check(ctx context.Context, report *CampaignReport) (err error) {
 	waiting, cancel := context.WithTimeout(ctx, inject.Patience)
 	defer cancel()
-	status, err := l.campaign.Wait(waiting, nil)
-	if err != nil {
+	ends := queuedEnds{receipts: map[string]*api.Receipt{}, landed: map[string]string{}}
+	if ends.status, err = l.campaign.Wait(waiting, nil); err != nil {
 		report.add("the campaign did not end: %v", err)
 		return ctx.Err()
 	}
-	runs := slices.Clone(l.runs)
-	for _, id := range l.singles {
-		runs = append(runs, client.CampaignRun{ID: id})
-	}
-	receipts, outcomes := map[string]*api.Receipt{}, map[string]uint32{}
-	for i, run := range runs {
-		state, err := l.client.GetRun(waiting, run.ID, true)
+	for _, id := range l.ids() {
+		state, err := l.client.GetRun(waiting, id, true)
 		if err != nil {
-			report.add("%s has no receipt: %v", run.ID, err)
-			return ctx.Err()
+			report.add("asking for %s: %v", id, err)
+			break
 		}
-		receipts[run.ID] = state.Receipt
-		report.Ends[state.Receipt.Outcome+" "+state.Receipt.Reason]++
-		if i < len(l.runs) {
-			outcomes[state.Receipt.Outcome]++
-		}
-	}
-	if status.Committed != outcomes[api.Committed] || status.Aborted != outcomes[api.Aborted] ||
-		status.Killed != outcomes[api.Killed] {
-		report.add("the campaign's status is %v, and its receipts say %v", status, outcomes)
+		ends.receipts[id] = state.Receipt
 	}
 	counters, err := l.client.Counters(ctx, "", nil)
 	if err != nil {
 		return err
 	}
-	landed := map[string]string{}
 	for _, counter := range counters {
-		landed[counter.Key] = counter.Value
+		ends.landed[counter.Key] = counter.Value
 	}
-	for _, run := range runs {
-		if problem := l.judgeRun(run, receipts, landed[run.ID], report.Faults); problem != "" {
-			report.add("%s %s: %v", run.ID, problem, receipts[run.ID])
-		}
-	}
-	for _, f := range l.families {
-		l.judgeFamily(waiting, f, report)
-	}
+	l.judge(ends, report)
 	verified, err := l.client.Verify(ctx)
 	if err == nil && !verified.Ok {
 		report.add("%s: %s", kindVerify, verified.Problem)
 	}
 	return err
-}
-
-// judgeRun says what is wrong with a run's end, given its counter.
-func (l *queuedLoad) judgeRun(
-	run client.CampaignRun,
-	receipts map[string]*api.Receipt,
-	count string,
-	faults []*Fault,
-) string {
-	receipt := receipts[run.ID]
-	before := &api.Receipt{Outcome: api.Committed}
-	if len(run.After) > 0 {
-		before = receipts[run.After[0]]
-	}
-	committed := receipt.Outcome == api.Committed
-	lostWith := func(f *Fault) bool { return f.mayLoseRuns() && slices.Contains(f.Nodes, receipt.Worker) }
-	switch {
-	case committed && count != "1", !committed && count != "":
-		return fmt.Sprintf("landed %q times", count)
-	case (before.Outcome != api.Committed) != (receipt.Reason == api.ReasonPredecessorFailed):
-		return "waited for a run that was " + before.Outcome
-	case committed && receipt.Fork < before.Version:
-		return "did not see the run that it waited for"
-	case receipt.Reason == api.ReasonPredecessorFailed:
-	case receipt.Reason == api.ReasonWorkerLost && receipt.LostWorker != "" && slices.ContainsFunc(faults, lostWith):
-	case committed == l.failing[run.ID], !committed && receipt.Reason != api.ReasonExit:
-		return "did not end as its command does"
-	}
-	return ""
 }

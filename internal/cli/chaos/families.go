@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"context"
 	"fmt"
 	"strings"
 
@@ -42,32 +41,5 @@ branchyard snapshot; sleep 0.3; exit %d`
 			_, err := l.client.Queue(l.ctx, spec)
 			return err
 		})
-	}
-}
-
-// judgeFamily checks that exactly one of a family has landed, or at most one if a member was lost with its workers.
-func (l *queuedLoad) judgeFamily(ctx context.Context, f *family, report *CampaignReport) {
-	commits, lost := 0, false
-	for _, id := range append(f.heirs, f.first) {
-		state, err := l.client.GetRun(ctx, id, true)
-		if err != nil {
-			report.add("%s has no receipt: %v", id, err)
-			return
-		}
-		receipt := state.Receipt
-		report.Ends[receipt.Outcome+" "+receipt.Reason]++
-		switch {
-		case receipt.Outcome == api.Committed:
-			commits++
-		case receipt.Reason == api.ReasonWorkerLost && (receipt.LostWorker != "" || id == f.first):
-			lost = true
-		case receipt.Reason == api.ReasonAlreadyDone, receipt.Reason == api.ReasonExit && id == f.first:
-		default:
-			report.add("%s did not end as its command does: %v", id, receipt)
-		}
-	}
-	count, err := l.client.Counter(ctx, f.first, nil)
-	if err != nil || count != fmt.Sprint(commits) || commits > 1 || commits == 0 && !lost {
-		report.add("%s and its heirs made %d commits, and its work landed %v times (%v)", f.first, commits, count, err)
 	}
 }
