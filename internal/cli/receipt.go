@@ -78,7 +78,10 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 			Count(receipt.Interruptions, "attempt"))
 	}
 	for _, conflict := range receipt.Conflicts {
-		fmt.Fprintf(out, "  attempt %d lost %s to run %s", conflict.Attempt, Inert(conflict.Path), Inert(conflict.Run))
+		fmt.Fprintf(out, "  attempt %d lost %s", conflict.Attempt, Inert(conflict.Path))
+		if conflict.Run != "" {
+			fmt.Fprintf(out, " to run %s", Inert(conflict.Run))
+		}
 		if conflict.Version > 0 {
 			fmt.Fprintf(out, " (version %d)", conflict.Version)
 		}
