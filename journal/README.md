@@ -121,6 +121,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [judging-fairness](judging-fairness.md) | How are shares judged from clients' records? |
 | [one-judge](one-judge.md) | How did three readings of the promise of fair shares become one? |
 | [checking-at-scale](checking-at-scale.md) | How are 24 million runs loaded and checked? |
+| [simulating-more](simulating-more.md) | How does it run code with goroutines, and judge programs? Why are the models apart? |
 | [simulation](simulation.md) | What does the simulation run, and what did it find? |
 | [contract-audit](contract-audit.md) | Does the code keep to what Raft, Pebble and the kernel promise? |
 | [full-disks](full-disks.md) | What does a node do when its disk is really full? |

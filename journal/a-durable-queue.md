@@ -80,6 +80,5 @@ The first chaos trial reported that nothing committed behind a delayed leader. I
 
 ## Left undone
 
-- The scheduling core is tested from seeds, but the whole-cluster simulation does not run the scheduler, which has goroutines.
 - Batches of an addition that failed halfway stay until that campaign is added to or removed.
 - Parsing is on one thread.

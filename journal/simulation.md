@@ -8,7 +8,7 @@
 | A model of each role | Fast, and would find no bug in the real code. Not built. |
 | The real cores, with small stand-ins for the loops around them | Chosen. Blocking code (the lifecycle, the branch, the agent) runs as coroutines from `iter.Pull`. |
 
-The cost is that the stand-ins repeat some logic of `link`, `store` and `snapshot`, and test none of it.
+The cost is that the stand-ins repeat some logic of `link`, `store` and `snapshot`, and test none of it. The last is [superseded](simulating-more.md): the real store client now runs.
 
 Two things in Pebble would have broken replay. Its partial crash draws random numbers in map order, so the simulated disk
 tears files itself. Its compactions run in the background, so random faults leave its folder alone.
@@ -83,7 +83,10 @@ A story lines up faults that chance would not, while the random ones go on. The 
 | 9 | A worker is paused until its runs have started again elsewhere, and then races the new attempts |
 | 10, 11, 21 to 23 | One tenant floods small workers for 20 s, with long runs whose commits are paced, or with runs that reserve a bystander's files. The leader is killed meanwhile |
 | 12 | One zone of three is lost under load. Its stores never return, and every shard must get three replicas again |
-| 13 | Runs take snapshots, and others start from those and race them. Some are open branches that move between workers |
+| 13 | Runs take snapshots, and others start from those and race them. Some are queued. Some are open branches that move between workers, at random or on SIGTERM |
+| 14 | Campaigns grow, and are paused, cancelled, retried and backed up. Their gateway is paused until another schedules them, and then returns. A tenth of the other seeds have campaigns too |
+| 15, 17 | Tools race in one small tree, with searches, checks and each way of going on after a conflict |
+| 16 | The same, while the workers have two sandboxes each and reach no replica of one shard |
 
 ## The planted bugs
 
@@ -104,3 +107,10 @@ Each is planted from the simulator's side of the real code's ports, and must be 
 | a copy that outlives a drop | it goes on from its page | a replica lacks files or receipts |
 | removing a voter before the others have caught up | the leaver's answers count for one that stays | the log forks |
 | screening at a position that the index has not reached | the position is raised by up to seven changes | a run saw a state that was not current |
+| a scheduler that does not read its token | it is given the one that it last saw | an acknowledged run gets no receipt |
+| taking a live run for one that has landed | a new scheduler is told so | a campaign's status is not that of its receipts |
+| backing up only the outcomes that were saved | every receipt looks newer than the backup | a run that had landed would start again |
+| trusting a snapshot's reads | they are dropped from the question to the leader | a run saw a state that was not current |
+| a cache that is not told of changes | stores leave the paths out of their replies | the same |
+| ignoring searches | they are dropped from a commit | a tool did not land what it does alone |
+| ignoring a check's reads | one file is dropped from a commit's reads | a check did not pass on what landed |

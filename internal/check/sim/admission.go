@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -28,7 +32,8 @@ func (n *workerNode) startAdmission() {
 }
 
 func (n *workerNode) report(beat *pb.Heartbeat) {
-	beat.Ready, beat.Demands = true, n.admission.Report()
+	beat.Ready, beat.Demands = !n.stopping, n.admission.Report()
+	beat.Stopping = n.stopping
 	slices.SortFunc(beat.Demands, func(a, b *pb.Demand) int { return cmp.Compare(a.Tenant, b.Tenant) })
 }
 
@@ -60,7 +65,7 @@ func (n *workerNode) idle() bool {
 
 // A runMachine implements lifecycle.Machine for one run.
 type runMachine struct {
-	sim    *simulation
+	*workerNode
 	ticket *admission.Ticket
 }
 
@@ -98,10 +103,30 @@ func (s *simulation) awaitTurn(ctx context.Context, ready func(wake func()) bool
 }
 
 func (runMachine) NewCheckCache(*api.Tenant, string, string) (lifecycle.CheckCache, error) {
-	return nil, errNotSimulated
+	return emptyCache{}, nil
 }
 
-func (runMachine) NewSpill() (branch.Spill, error) { return nil, errNotSimulated }
+// emptyCache implements lifecycle.CheckCache.
+type emptyCache struct{}
+
+func (emptyCache) WrittenNs() int64 { return 0 }
+func (emptyCache) Close(bool)       {}
+
+// Run starts a tool or the member of a family, whichever the run is.
+func (m runMachine) Run(ctx context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {
+	for _, pair := range command.Env {
+		if t := m.sim.tools[strings.TrimPrefix(pair, agent.RunVariable+"=")]; t != nil {
+			return m.runTool(ctx, t, command), nil
+		}
+	}
+	return m.runMember(ctx, command)
+}
+
+func newSpill() (branch.Spill, error) {
+	return vfs.NewMem().OpenReadWrite("spill", vfs.WriteCategoryUnspecified)
+}
+
+func (runMachine) NewSpill() (branch.Spill, error) { return newSpill() }
 
 func (m runMachine) ScriptClock(ctx context.Context) script.Clock { return scriptClock{m, ctx} }
 

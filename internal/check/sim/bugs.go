@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
@@ -51,6 +54,20 @@ const (
 	// PositionBeforeKeys has a call screened at a position whose keys the index lacks. An index would do that if it
 	// published the position first, and so would a thread that read it after its lookups.
 	PositionBeforeKeys Bug = "screening at a position that the index has not reached"
+	// UnreadQueueToken has a scheduler trust the token that it last saw, and so never learn that it was replaced.
+	UnreadQueueToken Bug = "a scheduler that does not read its token"
+	// LiveCountsAsLanded has a new scheduler take a run that is live for one that has committed.
+	LiveCountsAsLanded Bug = "taking a live run for one that has landed"
+	// BackupOfSavedOutcomes has a backup copy the queue as it was last saved.
+	BackupOfSavedOutcomes Bug = "backing up only the outcomes that were saved"
+	// TrustedSnapshot has a run from a snapshot take the reads that it inherits to be current.
+	TrustedSnapshot Bug = "trusting a snapshot's reads"
+	// UntoldChanges has a store tell a cache how far it has come, and not what changed on the way.
+	UntoldChanges Bug = "a cache that is not told of changes"
+	// IgnoreSearches leaves searches out of validation.
+	IgnoreSearches Bug = "ignoring searches"
+	// IgnoreCheckReads leaves the files that a check reads out of validation.
+	IgnoreCheckReads Bug = "ignoring a check's reads"
 )
 
 func (b Bug) sequencerDisk(fs vfs.FS) vfs.FS {
@@ -123,8 +140,63 @@ func (b Bug) rewind(request any, r *replica.Replica) bool {
 	return true
 }
 
+func (b Bug) lookup(r *replica.Replica, request *pb.LookupRequest) (*pb.LookupReply, error) {
+	reply, err := r.Lookup(request)
+	if changes := reply.GetChanges(); b == UntoldChanges && changes != nil {
+		changes.Tags = nil
+	}
+	return reply, err
+}
+
+const queueTokens = keys.QueuePrefix + "token/"
+
+// cacheToken takes an entry that a gateway has read for its queue, and returns the one that the queue is given.
+func (b Bug) cacheToken(cache map[string]*pb.Entry, key string, read *pb.Entry) *pb.Entry {
+	if b != UnreadQueueToken || !strings.HasPrefix(key, queueTokens) {
+		return read
+	}
+	cache[key] = cmp.Or(cache[key], read)
+	return cache[key]
+}
+
+func (b Bug) noteTokens(cache map[string]*pb.Entry, commit *pb.Commit) {
+	for _, m := range commit.Mutations {
+		if b == UnreadQueueToken && strings.HasPrefix(m.Key, queueTokens) {
+			cache[m.Key] = &pb.Entry{Kind: pb.Entry_VALUE, Content: m.Value}
+		}
+	}
+}
+
+func (b Bug) found(run queue.Found) queue.Found {
+	if b == LiveCountsAsLanded && run.Receipt == nil {
+		run.Receipt, run.Head = &api.Receipt{Outcome: api.Committed}, math.MaxUint64
+	}
+	if b == BackupOfSavedOutcomes {
+		run.Head = math.MaxUint64
+	}
+	return run
+}
+
+// forget returns a worker's call without the reads that the bug leaves out.
+func (b Bug) forget(request *pb.Request) *pb.Request {
+	switch submit := request.GetSubmit(); {
+	case b == TrustedSnapshot && request.GetCheck() != nil && strings.HasPrefix(request.Attempt.GetRun(), "family"):
+		request = request.CloneVT()
+		request.GetCheck().Keys = nil
+	case b == IgnoreSearches && submit != nil:
+		request = request.CloneVT()
+		request.GetSubmit().Commit.Searches, request.GetSubmit().Searched = nil, nil
+	case b == IgnoreCheckReads && submit != nil && request.Tenant == checkedTenant:
+		request = request.CloneVT()
+		commit := request.GetSubmit().Commit
+		commit.Reads = slices.DeleteFunc(commit.Reads, func(key keys.Key) bool { return key == keys.File(toolLog) })
+	}
+	return request
+}
+
 // tamper wraps a worker's calls to the sequencer.
 func (b Bug) tamper(node string, request *pb.Request, a *auditor, sequence func(*pb.Request) (*pb.Response, error)) (*pb.Response, error) {
+	request = b.forget(request)
 	submit := request.GetSubmit()
 	if b == IgnoreListings && submit != nil {
 		request = request.CloneVT()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
@@ -15,8 +14,6 @@ const (
 	retryDelay  = 20 * time.Millisecond
 )
 
-var errUnreachable = errors.New("node unreachable")
-
 // message is a generated message type. Each delivery gets its own copy, as it would from a socket.
 type message[T any] interface{ CloneVT() T }
 
@@ -24,7 +21,7 @@ type message[T any] interface{ CloneVT() T }
 func send[Request message[Request], Reply message[Reply]](from, to *world.Machine, request Request, handle func(Request, func(Reply, error)), done func(Reply, error)) {
 	if !to.Up() {
 		var none Reply
-		from.After(time.Millisecond, func() { done(none, errUnreachable) })
+		from.After(time.Millisecond, func() { done(none, rpc.ErrUnreachable) })
 		return
 	}
 	request, alive := request.CloneVT(), from.Alive()
@@ -61,7 +58,7 @@ func callOnce[Request message[Request], Reply message[Reply]](l *link, to *world
 
 func callFor[Request message[Request], Reply message[Reply]](timeout time.Duration, l *link, to *world.Machine, request Request, handle func(Request, func(Reply, error))) (Reply, error) {
 	var reply Reply
-	err, answered := errUnreachable, false
+	err, answered := rpc.ErrUnreachable, false
 	l.sim.Await(timeout, func(wake func()) {
 		if copyLate(l, to, request, handle) && l.sim.Chance(0.5) {
 			return // the late one is the only one

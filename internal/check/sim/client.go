@@ -33,7 +33,7 @@ func (s *simulation) bootClient() error {
 }
 
 func (s *simulation) sequence(request *pb.Request) *pb.Response {
-	response, _ := s.link.call(forever, request)
+	response, _ := s.link.Call(forever, request)
 	return response
 }
 
@@ -68,21 +68,33 @@ func (s *simulation) expect(run *trace.Run) *checker.Record {
 	return record
 }
 
-// offer starts a run.
-func (s *simulation) offer(run *trace.Run) *checker.Record {
-	record := s.expect(run)
+func (s *simulation) specOf(run *trace.Run) *api.RunSpec {
 	agent := &script.Script{Seed: s.workload.header.Seed, RunID: run.ID, Steps: run.Steps, Repair: s.Chance(0.25), RepairPerMillion: 100_000}
 	if !agent.Repair && s.Chance(0.3) {
 		agent.Refresh, agent.TimeLimit = true, timeoutMs*time.Millisecond
 	}
-	spec := &api.RunSpec{Id: run.ID, Tenant: run.Tenant, InlineScript: agent.Encode(), TimeoutMs: timeoutMs}
+	return &api.RunSpec{Id: run.ID, Tenant: run.Tenant, InlineScript: agent.Encode(), TimeoutMs: timeoutMs}
+}
+
+// conclude records the receipt of a scripted run that was expected.
+func (s *simulation) conclude(record *checker.Record, receipt *api.Receipt) {
+	s.record(record, receipt)
+	if receipt.Outcome == api.Committed || receipt.Reason == api.ReasonExit {
+		s.fetchWitness(record)
+	}
+	s.pending--
+}
+
+// offer starts a run.
+func (s *simulation) offer(run *trace.Run) *checker.Record {
+	record, spec := s.expect(run), s.specOf(run)
 	s.client.Spawn(func() {
 		result := s.land(spec)
-		if receipt := result.Receipt; receipt == nil {
-			s.recordRefusal(record, result.Refusal)
-		} else if s.record(record, receipt); receipt.Outcome == api.Committed || receipt.Reason == api.ReasonExit {
-			s.fetchWitness(record)
+		if result.Receipt != nil {
+			s.conclude(record, result.Receipt)
+			return
 		}
+		s.recordRefusal(record, result.Refusal)
 		s.pending--
 	})
 	if run.Label == "mixed" && s.Chance(0.05) {
@@ -120,13 +132,16 @@ func (s *simulation) record(record *checker.Record, r *api.Receipt) {
 	s.Note("%s is %s %s at %d, from %d, after %d attempts", r.Id, r.Outcome, r.Reason, r.Version, r.Fork, r.Attempts)
 	record.EndedUs, record.Outcome, record.Reason, record.Detail, record.ExitCode = s.Elapsed().Microseconds(), r.Outcome, r.Reason, r.Detail, r.ExitCode
 	record.Attempts, record.ConflictAborts, record.Fork, record.Version, record.ReceiptHash = r.Attempts, r.ConflictAborts, r.Fork, r.Version, hashReceipt(r)
-	if r.Outcome == api.Aborted && r.Reason != api.ReasonExit {
+	record.Interruptions, record.LostWorker = r.Interruptions, r.LostWorker
+	// Campaigns and tools judge the reasons that only they can have.
+	if r.Outcome == api.Aborted && r.Reason != api.ReasonExit && r.Reason != api.ReasonPredecessorFailed && s.tools[r.Id] == nil {
 		s.failf("%s was aborted, for the reason %s: %s", r.Id, r.Reason, r.Detail)
 	}
 	s.Events[Conflicted] += int(r.ConflictAborts)
 	wide := r.Version > 0 && strings.HasPrefix(r.Id, "wide")
 	for event, happened := range map[Event]bool{
 		Committed: r.Version > 0, Merged: len(r.Merged) > 0, Parked: r.ParkedUs > r.LevelledUs, Paced: r.LevelledUs > 0, Repaired: r.Repairs > 0, SixthAttempt: r.ConflictAborts == 5, Restarted: r.LostWorker != "",
+		Interrupted: r.Interruptions > 0 && r.LostWorker == "", Preempted: r.Interruptions > 0 && s.tools[r.Id] == nil,
 		WorkerLost: r.Reason == api.ReasonWorkerLost, WideCommitted: wide, Imported: r.Version > 0 && strings.HasPrefix(r.Id, "import"),
 	} {
 		if happened {
@@ -146,15 +161,23 @@ func hashReceipt(receipt *api.Receipt) uint64 {
 // fetchWitness reads the last line of a run's stored output, in which the agent sums up all that it saw.
 func (s *simulation) fetchWitness(record *checker.Record) {
 	output, err := s.fetchOutput(record)
-	for _, frame := range output.GetFrames() {
-		if lines := strings.Fields(string(frame.Data)); !frame.Stderr && len(lines) > 0 {
-			record.Witness, err = strconv.ParseUint(lines[len(lines)-1], 16, 64)
-			record.Witnessed = true
-		}
+	if last := lastWord(output); last != "" {
+		record.Witness, err = strconv.ParseUint(last, 16, 64)
+		record.Witnessed = true
 	}
 	if err != nil {
 		s.failf("the output of %s: %w", record.ID, err)
 	}
+}
+
+// lastWord returns that of a run's standard output, or "".
+func lastWord(output *pb.Output) (last string) {
+	for _, frame := range output.GetFrames() {
+		if words := strings.Fields(string(frame.Data)); !frame.Stderr && len(words) > 0 {
+			last = words[len(words)-1]
+		}
+	}
+	return last
 }
 
 // fetchOutput takes the output that the log committed only if the stores have rightly collected theirs.

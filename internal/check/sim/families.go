@@ -24,6 +24,9 @@ type family struct {
 	steps    steps
 	members  int
 	landedBy string
+	// began is when the first member was offered, and takenBy has the head once each snapshot had been taken.
+	began   time.Duration
+	takenBy map[string]uint64
 }
 
 const largestFamily = 6
@@ -32,6 +35,7 @@ const largestFamily = 6
 func (s *simulation) raceFamilies() {
 	for range 8 {
 		f := &family{tenant: world.Pick(s.World, api.DefaultTenant, otherTenant)}
+		f.began, f.takenBy = s.Elapsed(), map[string]uint64{}
 		f.steps = steps{{Op: script.Incr, Name: s.some("counter%d", 3), Number: 1}}
 		for range s.IntN(3) {
 			f.steps = append(f.steps, world.Pick(s.World,
@@ -46,6 +50,9 @@ func (s *simulation) raceFamilies() {
 		s.offerMember(f, "")
 		s.After(s.Between(0, 3*time.Second), func() { s.offer(world.Pick(s.World, s.hotRun, s.mergingRun)()) })
 		s.Sleep(s.Between(0, 2*time.Second))
+		if s.Chance(0.2) && !s.faults.over {
+			s.preempt()
+		}
 	}
 	s.Sleep(3 * time.Second)
 }
@@ -54,6 +61,7 @@ func (s *simulation) offerMember(f *family, snapshot string) {
 	run := s.newRun("family", f.steps)
 	run.Tenant, s.families[run.ID] = f.tenant, f
 	f.members++
+	f.takenBy[snapshot] = s.auditor.head
 	spec := &api.RunSpec{Id: run.ID, Tenant: f.tenant, Command: []string{run.ID}, TimeoutMs: timeoutMs}
 	spec.FromSnapshot = snapshot
 	if s.Chance(0.3) {
@@ -66,7 +74,11 @@ func (s *simulation) offerMember(f *family, snapshot string) {
 		defer func() { s.pending-- }()
 		s.Sleep(s.Between(0, world.Pick(s.World, time.Second, 10*time.Second))) // the leader may forget meanwhile
 		record := &checker.Record{ID: run.ID, Ref: run.Ref, Tenant: f.tenant, SentUs: s.Elapsed().Microseconds()}
-		s.judgeMember(f, record, spec, s.land(spec).Receipt)
+		if !spec.Open && s.Chance(0.3) {
+			s.judgeMember(f, record, spec, s.landQueued(spec))
+		} else {
+			s.judgeMember(f, record, spec, s.land(spec).Receipt)
+		}
 	})
 }
 
@@ -84,6 +96,9 @@ func (s *simulation) judgeMember(f *family, record *checker.Record, spec *api.Ru
 	case inherits && reason == api.ReasonCannotStart && (s.shape.keptVersions > 0 || receipt.ConflictAborts == 5):
 		return
 	}
+	if inherits && receipt.Fork <= f.takenBy[spec.FromSnapshot] { // it has stayed on the branch that it inherited
+		record.SentUs = f.began.Microseconds()
+	}
 	s.history.Records = append(s.history.Records, record)
 	s.record(record, receipt)
 	if receipt.Outcome != api.Committed {
@@ -99,8 +114,8 @@ func (s *simulation) judgeMember(f *family, record *checker.Record, spec *api.Ru
 	s.fetchWitness(record)
 }
 
-// Run is the agent of a family's member. Its command is its id.
-func (m runMachine) Run(ctx context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {
+// runMember is the agent of a family's member. Its command is its id.
+func (m runMachine) runMember(ctx context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {
 	s, id := m.sim, command.Argv[0]
 	f, socket, clock := s.families[id], command.Socket.(agent.Snapshotter), m.ScriptClock(ctx)
 	if command.Open != nil && command.Open.Inherited() != nil {
@@ -123,12 +138,18 @@ func (m runMachine) Run(ctx context.Context, command *lifecycle.Command) (lifecy
 		}
 		s.offerMember(f, snapshot)
 	}
-	if err := clock.Sleep(s.Between(0, world.Pick(s.World, time.Second, 12*time.Second))); err != nil {
-		return lifecycle.Exit{}, err
+	mustMove := func() bool { return command.Open != nil && m.stopping }
+	for left := s.Between(0, world.Pick(s.World, time.Second, 12*time.Second)); left > 0 && !mustMove(); left -= poll {
+		if err := clock.Sleep(poll); err != nil {
+			return lifecycle.Exit{}, err
+		}
 	}
 	pack := func(bool) []byte { return witness }
-	if command.Open != nil && s.Chance(0.6) && command.Open.Move(pack, nil, s.sendMove) == nil {
+	if command.Open != nil && (mustMove() || s.Chance(0.6)) && command.Open.Move(pack, nil, s.sendMove) == nil {
 		s.Events[BranchMoved]++
+		if m.stopping {
+			s.Events[MovedOnSignal]++
+		}
 		return lifecycle.Exit{Code: 1}, nil
 	}
 	_, err = command.Stdout.Write(witness)

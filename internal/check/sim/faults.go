@@ -73,6 +73,7 @@ var faultKinds = []fault{
 	{"failed sync", func(s *simulation) { s.failDisk(world.ErrSync) }},
 	{"slow disk", (*simulation).slowDisk},
 	{"hung store", (*simulation).hangStore},
+	{"worker preempted", (*simulation).preempt},
 	{"crash loop", (*simulation).crashRepeatedly},
 	{"partition", func(s *simulation) { s.partition(true) }},
 	{"one-way partition", func(s *simulation) { s.partition(false) }},
@@ -135,6 +136,11 @@ func (s *simulation) endFaults() {
 	// The permanent loss of one machine. Of three sequencers, a restarted one would wait for it for ever.
 	if machine := s.faults.forgetful[s.IntN(2)]; s.Chance(0.2) && !s.faults.regrouped && (s.shape.sequencers == 5 || machine != s.faults.forgetful[0]) {
 		s.retire(machine)
+	}
+	for _, worker := range s.workers {
+		if worker.stopping {
+			worker.Kill()
+		}
 	}
 	for _, machine := range s.machines {
 		machine.Disk.Mend()

@@ -147,7 +147,7 @@ type began struct {
 	holds  bool
 }
 
-func (s *simulation) paused(tenant string) bool { return s.tenant(tenant).GetPaused() }
+func (s *simulation) paused(tenant string) bool { return s.link.tenant(tenant).GetPaused() }
 
 func (s *simulation) term() (highest uint64) {
 	for _, n := range s.sequencers {

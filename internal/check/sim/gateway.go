@@ -9,9 +9,8 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
-	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
-	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -21,14 +20,18 @@ const gatewayPatience = 5 * time.Second
 // gatewayNode runs package dispatch, and is its ports. It goes on with a call whose client has given up.
 type gatewayNode struct {
 	*world.Machine
-	sim  *simulation
-	link *link
+	sim   *simulation
+	link  *link
+	queue *queue.Service
 }
 
 func (s *simulation) addGateway() {
 	n := &gatewayNode{sim: s}
 	n.Machine = s.addMachine(identity.Gateway, len(s.gateways), func() error {
-		n.link = s.startLink(n.Machine, identity.Gateway, func(beat *pb.Heartbeat) { beat.Ready = true })
+		n.link = s.startLink(n.Machine, identity.Gateway, func(beat *pb.Heartbeat) {
+			beat.Ready, beat.Node.Schedules = true, true
+		})
+		n.startQueue()
 		return nil
 	})
 	s.gateways = append(s.gateways, n)
@@ -42,12 +45,14 @@ func (n *gatewayNode) soon() context.Context {
 
 // run answers with a receipt or a refusal. After an error the client must ask again.
 func (n *gatewayNode) run(request *api.RunRequest, reply func(*api.RunResult, error)) {
-	n.Spawn(func() { reply(n.resolve(request.Spec, request.Resent)) })
+	n.Spawn(func() { reply(n.resolve(forever, n, request.Spec, request.Resent)) })
 }
 
-func (n *gatewayNode) resolve(spec *api.RunSpec, resent bool) (*api.RunResult, error) {
-	run := &dispatch.Run{Finder: dispatch.Finder{Cluster: n}, Sender: n, Request: pb.Execute{Spec: spec}, Resent: resent}
-	answer, err := run.Resolve(forever)
+func (n *gatewayNode) resolve(
+	ctx context.Context, sender dispatch.Sender, spec *api.RunSpec, resent bool,
+) (*api.RunResult, error) {
+	run := &dispatch.Run{Finder: dispatch.Finder{Cluster: n}, Sender: sender, Request: pb.Execute{Spec: spec}, Resent: resent}
+	answer, err := run.Resolve(ctx)
 	switch executed := answer.Executed; {
 	case err != nil:
 		return nil, err
@@ -73,7 +78,7 @@ func (n *gatewayNode) resolve(spec *api.RunSpec, resent bool) (*api.RunResult, e
 
 // operate passes an operator's call on to the leader.
 func (n *gatewayNode) operate(request *pb.Request, reply func(*pb.Response, error)) {
-	n.Spawn(func() { reply(n.link.call(n.soon(), n.sim.Bug.unfence(request))) })
+	n.Spawn(func() { reply(n.link.Call(n.soon(), n.sim.Bug.unfence(request))) })
 }
 
 // Owns implements dispatch.Sender. The client is the operator.
@@ -95,8 +100,11 @@ func (n *gatewayNode) Send(_ context.Context, request *pb.Execute) (*pb.Executed
 }
 
 // Ask implements dispatch.Cluster.
-func (n *gatewayNode) Ask(_ context.Context, request *pb.Request) (*pb.Response, error) {
-	response, err := n.link.call(n.soon(), request)
+func (n *gatewayNode) Ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	response, err := n.link.Call(n.soon(), request)
 	if status := response.GetStatus(); status == pb.Response_INVALID || status == pb.Response_REFUSED {
 		return nil, errors.New(response.String())
 	}
@@ -104,23 +112,20 @@ func (n *gatewayNode) Ask(_ context.Context, request *pb.Request) (*pb.Response,
 }
 
 // StoredEnd implements dispatch.Cluster.
-func (n *gatewayNode) StoredEnd(_, id string, index uint64) (*pb.End, uint64, error) {
-	reply, err := n.link.at(0).receipt(n.soon(), id, index)
-	return reply.GetEnd(), reply.GetIndex(), err
+func (n *gatewayNode) StoredEnd(tenant, id string, index uint64) (*pb.End, uint64, error) {
+	return n.link.stores.Receipt(n.soon(), tenant, id, index)
 }
 
-// StoredEnds implements dispatch.Cluster, for ids of one shard.
-func (n *gatewayNode) StoredEnds(_ string, ids []string) ([]string, uint64, error) {
-	shard := storeapi.ShardOf(pb.Space_CONTEXT, ids[0], n.sim.shape.shards)
-	reply, err := ask(n.soon(), n.link.at(0), shard, (*replica.Replica).Ended, &pb.EndedRequest{Runs: ids})
-	return reply.GetRuns(), reply.GetIndex(), err
+// StoredEnds implements dispatch.Cluster.
+func (n *gatewayNode) StoredEnds(tenant string, ids []string) ([]string, uint64, error) {
+	return n.link.stores.Ended(n.soon(), tenant, ids)
 }
 
 // AwaitWorker implements dispatch.Cluster.
-func (n *gatewayNode) AwaitWorker(_ context.Context, name, id string) {
+func (n *gatewayNode) AwaitWorker(ctx context.Context, name, id string) {
 	i := slices.IndexFunc(n.sim.workers, func(w *workerNode) bool { return w.Name == name })
 	lost := func(node *pb.Node) bool { return node.Name == name && node.Lost }
-	for i >= 0 && n.sim.workers[i].Up() && n.sim.workers[i].carrying[id] > 0 && !slices.ContainsFunc(n.link.config.Nodes, lost) {
+	for ctx.Err() == nil && i >= 0 && n.sim.workers[i].Up() && n.sim.workers[i].carrying[id] > 0 && !slices.ContainsFunc(n.link.config.Nodes, lost) {
 		n.sim.Sleep(250 * time.Millisecond)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
@@ -74,11 +75,11 @@ func (s *simulation) importFiles(record *checker.Record, writes steps) *pb.Respo
 	commit := &pb.Commit{Fork: fork}
 	chunks := slices.Collect(slices.Chunk(writes, chunkFiles))
 	for _, chunk := range chunks {
-		add, pieces := s.makeChunk(attempt.Serial, commit, chunk)
+		add, uploads := s.makeChunk(attempt.Serial, commit, chunk)
 		if add == nil {
 			break
 		}
-		speak(&pb.Request{Call: &pb.Request_AddChunk{AddChunk: add}}, func() { add.Proofs, _ = s.link.stage(forever, pieces) })
+		speak(&pb.Request{Call: &pb.Request_AddChunk{AddChunk: add}}, func() { add.Proofs, _ = s.link.stores.Stage(forever, record.Tenant, uploads) })
 		if response.Status != pb.Response_OK {
 			break
 		}
@@ -98,9 +99,9 @@ func (s *simulation) importFiles(record *checker.Record, writes steps) *pb.Respo
 }
 
 // makeChunk returns nil if the fork can no longer be read, which happens only once the import has been ended.
-func (s *simulation) makeChunk(serial uint64, commit *pb.Commit, writes steps) (*pb.AddChunk, []*pb.Piece) {
+func (s *simulation) makeChunk(serial uint64, commit *pb.Commit, writes steps) (*pb.AddChunk, []storeclient.Upload) {
 	add := &pb.AddChunk{Number: commit.Chunks, Fork: commit.Fork}
-	var pieces []*pb.Piece
+	var uploads []storeclient.Upload
 	for i, write := range writes {
 		entries, err := s.link.at(commit.Fork).Lookup(forever, []string{write.Path}, false)
 		if err != nil {
@@ -111,8 +112,8 @@ func (s *simulation) makeChunk(serial uint64, commit *pb.Commit, writes steps) (
 		add.Mutations = append(add.Mutations, &pb.Mutation{
 			Key: write.Path, Creates: entries[0].Kind == pb.Entry_MISSING, Mode: cmp.Or(entries[0].Mode, 0o100644), Body: body,
 		})
-		shard := uint32(keys.ShardOfPath(write.Path, s.shape.shards))
-		pieces = append(pieces, &pb.Piece{Shard: shard, Serial: serial, Ordinal: body.Ordinal, Data: []byte(write.Text)})
+		shard := keys.ShardOfPath(write.Path, s.shape.shards)
+		uploads = append(uploads, storeclient.Upload{Shard: shard, Body: body, Data: []byte(write.Text)})
 	}
-	return add, pieces
+	return add, uploads
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/access"
@@ -19,7 +20,7 @@ import (
 type auditor struct {
 	index, head uint64
 	hashes      map[uint64]uint64 // of each index's batch
-	ended       map[string]bool
+	receipts    map[string]*api.Receipt
 	births      map[uint64]int          // the order in which incarnations first sent a heartbeat
 	registered  map[string]registration // by name
 	staged      map[[2]uint64][]byte    // by serial and ordinal
@@ -33,7 +34,7 @@ type registration struct{ index, incarnation uint64 }
 
 func newAuditor() auditor {
 	return auditor{
-		hashes: map[uint64]uint64{}, ended: map[string]bool{}, births: map[uint64]int{}, registered: map[string]registration{},
+		hashes: map[uint64]uint64{}, receipts: map[string]*api.Receipt{}, births: map[uint64]int{}, registered: map[string]registration{},
 		staged: map[[2]uint64][]byte{}, outputs: map[string][]byte{}, attempts: map[string]*pb.Attempt{},
 	}
 }
@@ -121,10 +122,13 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 			}
 		}
 		if end := record.GetEnd(); end != nil {
-			if a.ended[end.Receipt.Id] {
+			if a.receipts[end.Receipt.Id] != nil {
 				s.failf("%s got a second receipt", end.Receipt.Id)
 			}
-			a.ended[end.Receipt.Id], a.outputs[end.Receipt.Id] = true, end.Output.GetInline()
+			a.receipts[end.Receipt.Id], a.outputs[end.Receipt.Id] = end.Receipt, end.Output.GetInline()
+			if end.Receipt.Bookkeeping && end.Receipt.Version > 0 {
+				s.queues.writes = append(s.queues.writes, end.Receipt)
+			}
 			if serial := end.Output.GetSerial(); serial != 0 {
 				a.outputs[end.Receipt.Id] = a.staged[[2]uint64{serial, uint64(end.Output.Ordinal)}]
 			}
@@ -195,6 +199,9 @@ func (s *simulation) describe() string {
 		}
 	}
 	fmt.Fprintf(&text, "shards: %v\n", s.link.config.Shards)
+	if len(s.queues.owed) > 0 {
+		fmt.Fprintf(&text, "the queue may have lost %v\n", s.queues.owed)
+	}
 	for _, record := range s.history.Records {
 		if record.Outcome == checker.Unknown {
 			fmt.Fprintf(&text, "%s has no receipt\n", record.ID)
@@ -238,6 +245,9 @@ func (f finalState) walk(version uint64, visit func(path string, content []byte)
 		}
 		for _, entry := range entries {
 			path := strings.TrimPrefix(dirs[0]+"/"+entry.Name, "/")
+			if dirs[0] == toolsDir && path != ignoreFile {
+				continue
+			}
 			if entry.Kind == pb.Entry_DIRECTORY {
 				dirs = append(dirs, path)
 				continue
@@ -256,7 +266,7 @@ func (f finalState) Context(version uint64) (map[string]string, error) {
 	entries, err := f.at(version).keys(forever, pb.Space_CONTEXT, "", true)
 	values := map[string]string{}
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name, access.MarkerPrefix) { // no client sees those
+		if !strings.HasPrefix(entry.Name, access.MarkerPrefix) && !access.Within(entry.Name, toolsDir) {
 			values[entry.Name] = string(entry.Content)
 		}
 	}
@@ -270,7 +280,9 @@ func (f finalState) Counters(version uint64) (map[string]*big.Int, error) {
 	entries, err := f.at(version).keys(forever, pb.Space_COUNTERS, "", true)
 	values := map[string]*big.Int{}
 	for _, entry := range entries {
-		values[entry.Name], _ = new(big.Int).SetString(string(entry.Content), 10)
+		if !access.Within(entry.Name, toolsDir) {
+			values[entry.Name], _ = new(big.Int).SetString(string(entry.Content), 10)
+		}
 	}
 	return values, err
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -18,6 +20,7 @@ type link struct {
 	machine      *world.Machine
 	target       *sequencerNode
 	config       *pb.Config
+	stores       *storeclient.Client
 	incarnation  uint64
 	registered   bool
 	registration leaderclient.Registration
@@ -29,6 +32,7 @@ type link struct {
 func (s *simulation) startLink(machine *world.Machine, role string, report func(*pb.Heartbeat)) *link {
 	l := &link{sim: s, machine: machine, target: s.sequencers[0], config: &pb.Config{}, incarnation: s.Uint64() | 1}
 	l.lease, l.fence = context.WithCancel(context.Background())
+	l.stores = l.newStoreClient()
 	machine.Spawn(func() {
 		for {
 			pause := retryDelay
@@ -85,8 +89,8 @@ func (l *link) try(request *pb.Request) *pb.Response {
 	return nil
 }
 
-// call asks until the leader answers or ctx ends.
-func (l *link) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+// Call asks until the leader answers or ctx ends.
+func (l *link) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	for request = leaderclient.WithChallenge(request, 1); ctx.Err() == nil; l.sim.Sleep(2 * retryDelay) {
 		if response := l.try(request); response.GetChallenge() != 0 {
 			request = leaderclient.WithChallenge(request, response.Challenge)
@@ -95,6 +99,16 @@ func (l *link) call(ctx context.Context, request *pb.Request) (*pb.Response, err
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// tenant returns a tenant's settings as the node knows them, or nil.
+func (l *link) tenant(name string) *api.Tenant {
+	for _, known := range l.config.Tenants {
+		if known.Name == name {
+			return known
+		}
+	}
+	return nil
 }
 
 // serves reports whether the node is registered, and knows where the shards are.

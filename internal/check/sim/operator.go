@@ -70,18 +70,8 @@ func (s *simulation) drain(name string) {
 // setPaused also makes the tenant.
 func (s *simulation) setPaused(tenant string, paused bool) {
 	s.configure(tenant, fmt.Sprint("pause ", tenant, " ", paused), func() *pb.Configure {
-		return &pb.Configure{SetTenant: &api.Tenant{Name: tenant, Weight: 1, Paused: paused}, PreviousTenant: s.tenant(tenant)}
+		return &pb.Configure{SetTenant: &api.Tenant{Name: tenant, Weight: 1, Paused: paused}, PreviousTenant: s.link.tenant(tenant)}
 	})
-}
-
-// tenant returns a tenant's settings as the client knows them, or nil.
-func (s *simulation) tenant(name string) *api.Tenant {
-	for _, known := range s.link.config.Tenants {
-		if known.Name == name {
-			return known
-		}
-	}
-	return nil
 }
 
 func (s *simulation) killRuns(kill *pb.Kill) {

@@ -1,11 +1,13 @@
 // Package sim runs a whole cluster in one thread, on a make-believe network, disks and clocks, and breaks it.
 //
-// The sequencer, log, ledger, store replica, gateway's dispatch, admission, run lifecycle, branch and scripted agent are the real code. This package
+// The sequencer, log, ledger, store replica, store client, gateway's dispatch and queue, admission, run lifecycle, branch and
+// scripted agent are the real code. This package
 // supplies what their processes would: timers, calls and retries. One seed decides the cluster's shape, the work and
 // the faults. After the faults everything is healed; every run must then end, and package checker judges the history.
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -77,6 +79,20 @@ const (
 	SnapshotWasStale Event = "run ended for its snapshot's stale read"
 	FamilyHadLanded  Event = "run ended since another had landed its snapshot"
 	BranchMoved      Event = "open branch left its worker"
+	MovedOnSignal    Event = "open branch left a worker that was stopping"
+	Preempted        Event = "run lost with a worker that was stopping"
+	Interrupted      Event = "attempt interrupted for a shard out of reach"
+
+	QueuedRunLanded    Event = "queued run committed"
+	QueuedRunWasLive   Event = "queued run found to be live"
+	QueuedRunCancelled Event = "queued run cancelled"
+	QueuedRunRetried   Event = "queued run retried"
+	PredecessorFailed  Event = "queued run ended for its predecessor"
+	SchedulerReplaced  Event = "queue moved from a paused gateway"
+	QueueBackedUp      Event = "queue backed up"
+
+	ToolLanded Event = "tool committed"
+	Checked    Event = "check ran"
 )
 
 // Events returns all that a simulation can count.
@@ -86,7 +102,9 @@ func Events() []Event {
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
 		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank, ZoneLost, NodeExcluded,
 		Queued, Shed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
-		SnapshotLanded, SnapshotWasStale, FamilyHadLanded, BranchMoved,
+		SnapshotLanded, SnapshotWasStale, FamilyHadLanded, BranchMoved, MovedOnSignal, Preempted, Interrupted,
+		QueuedRunLanded, QueuedRunWasLive, QueuedRunCancelled, QueuedRunRetried, PredecessorFailed, SchedulerReplaced,
+		QueueBackedUp, ToolLanded, Checked,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)
@@ -109,7 +127,7 @@ type Result struct {
 type shape struct {
 	sequencers, stores, workers, shards int
 	inlineBytes, snapshotBytes          int
-	keptLogBytes                        int64
+	keptLogBytes, cacheBytes            int64
 	keptVersions                        uint64
 	copyBytes, sandboxes                int
 	lateCopies                          float64
@@ -147,6 +165,8 @@ type simulation struct {
 
 	workload    workload
 	families    map[string]*family // by run
+	tools       map[string]*tool   // likewise
+	queues      queues
 	faults      faults
 	auditor     auditor
 	ledgerAudit ledgerAudit
@@ -162,6 +182,8 @@ type simulation struct {
 func Run(options Options) (result Result, err error) {
 	s := &simulation{World: world.New(options.Seed, options.Story), Options: options, Events: map[Event]int{}, auditor: newAuditor()}
 	s.ledgerAudit, s.families = newLedgerAudit(), map[string]*family{}
+	s.tools = map[string]*tool{}
+	s.queues.serving, s.queues.stop = context.WithCancel(forever)
 	s.shares = shareWatch{map[string]uint64{}, map[string]began{}, func() {}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -198,6 +220,14 @@ func (s *simulation) build() {
 	s.shapePipeline()
 	if storyOf(s.Seed) == zoneIsLost {
 		s.shape.stores = 2 * zoneCount
+	}
+	s.shape.cacheBytes = world.Pick[int64](w, 32<<10, 4<<20)
+	switch storyOf(s.Seed) {
+	case shardIsCutOff:
+		s.shape.stores, s.shape.shards, s.shape.sandboxes = max(s.shape.stores, 5), 12, 2
+		fallthrough
+	case toolsRace:
+		s.shape.keptVersions = 0 // each tool is run again at the version before its commit
 	}
 	s.Note("%+v", s.shape)
 	for range s.shape.sequencers {
@@ -257,6 +287,9 @@ func (s *simulation) offerRunsAndFaults() {
 		s.After(s.Between(0, s.shape.faultyFor), world.Pick(s.World, mix...))
 	}
 	s.startFaults()
+	if storyOf(s.Seed) != campaignsRun && s.Chance(0.1) {
+		s.startCampaigns()
+	}
 	s.RunUntil(s.shape.faultyFor, func() bool { return s.failure != nil })
 	// A story takes longer, and has a little work beside it.
 	for end := s.Elapsed() + longestStory; s.faults.inStory && s.failure == nil && s.Elapsed() < end; {
@@ -281,6 +314,7 @@ func (s *simulation) heal() {
 	if s.Events[ZoneLost] > 0 {
 		s.await("the lost zone's shards to be copied", 3*time.Minute, s.shardsAreWhole)
 	}
+	s.closeQueues()
 	s.history.Head = s.auditor.head
 	index := s.auditor.index
 	s.await("every node to catch up", 3*time.Minute, func() bool { return s.caughtUp(index) })

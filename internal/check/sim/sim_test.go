@@ -18,6 +18,7 @@ import (
 var (
 	firstSeed = flag.Uint64("from", 0, "the first seed")
 	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to simulate")
+	step      = flag.Uint64("step", 1, "the distance between seeds. 24 keeps to one story")
 	tell      = flag.Bool("story", false, "print what happens")
 )
 
@@ -30,7 +31,8 @@ func TestSimulation(t *testing.T) {
 	var elapsed time.Duration
 	events, seedsWith := map[Event]int{}, map[Event]int{}
 	all.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for i := range *seeds {
+		seed := *firstSeed + i**step
 		all.Go(func() error {
 			options := Options{Seed: seed}
 			if *tell {
@@ -111,6 +113,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		CopyOutlivesDrop:      {copyCutOff, "checking the history|it has no receipt|second receipt"},
 		LeaverCountsForStayer: {groupShrinks, forked},
 		PositionBeforeKeys:    {anyStory, "what it saw is not the state"},
+		UnreadQueueToken:      {campaignsRun, "the queue (may have|has) lost"},
+		LiveCountsAsLanded:    {campaignsRun, "did not wait for|the status of"},
+		BackupOfSavedOutcomes: {campaignsRun, "a backup of version .* is wrong"},
+		TrustedSnapshot:       {familiesRace, "family-.*what it saw is not the state"},
+		UntoldChanges:         {anyStory, "what it saw is not the state|did not land what it does alone"},
+		IgnoreSearches:        {toolsRace, "did not land what it does alone"},
+		IgnoreCheckReads:      {toolsRace, "did not pass on what landed"},
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()

@@ -34,16 +34,24 @@ const (
 	floodYields
 	zoneIsLost
 	familiesRace
+	campaignsRun
+	toolsRace
+	shardIsCutOff
 	storyCount
 	storyCycle = 24
 )
 
 // storyOf gives the last three numbers to floodIsPaced too, since few of its seeds reach its rarest events.
+// toolsRace gets a second one, since it has the most code to reach.
 func storyOf(seed uint64) story {
-	if seed%storyCycle >= storyCycle-3 {
+	switch number := story(seed % storyCycle); {
+	case number >= storyCycle-3:
 		return floodIsPaced
+	case number == storyCount:
+		return toolsRace
+	default:
+		return number
 	}
-	return story(seed % storyCycle)
 }
 
 func (s *simulation) startStory() {
@@ -62,6 +70,9 @@ func (s *simulation) startStory() {
 		floodYields:       s.killWhileHoldersYield,
 		zoneIsLost:        s.loseZone,
 		familiesRace:      s.raceFamilies,
+		campaignsRun:      s.runCampaigns,
+		toolsRace:         s.useTools,
+		shardIsCutOff:     s.cutOffAShard,
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {

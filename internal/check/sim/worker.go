@@ -2,37 +2,34 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"iter"
+	"math"
 	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/searchclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
-	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/meter"
-	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-var errNotSimulated = errors.New("the simulation has no sandboxes, imports or large files")
-
-// workerNode runs the real admission, lifecycle, branch and scripted agent. It is every one of their ports.
+// workerNode runs the real admission, lifecycle, branch, scripted agent and clients of the stores.
 type workerNode struct {
 	*world.Machine
 	sim *simulation
-	// History is nil. Its methods that are not written here serve only apply and revert.
-	builtin.History
 
 	admission *admission.Controller
 	link      *link
 	settings  *branch.Settings
 	carrying  map[string]int // by run
+	searches  *searchclient.Client
+	stopping  bool // it has had SIGTERM
 }
 
 func (s *simulation) addWorker() {
@@ -45,6 +42,8 @@ func (n *workerNode) boot() error {
 	n.startAdmission()
 	n.carrying = map[string]int{}
 	n.link, n.settings = n.sim.startLink(n.Machine, identity.Worker, n.report), nil
+	n.link.stores.FollowChanges()
+	n.searches, n.stopping = searchclient.New(n.link.stores), false
 	return nil
 }
 
@@ -54,11 +53,12 @@ func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.E
 	carrying[request.Spec.Id]++
 	defer func() { carrying[request.Spec.Id]-- }()
 	ticket.Computing(0)
-	if !n.link.serves() {
+	if !n.link.serves() || n.stopping {
 		return &pb.Executed{Status: pb.Response_FENCED}, nil
 	}
-	host := lifecycle.Host{Name: n.Name, InlineBytes: n.sim.shape.inlineBytes, Sequencer: n, Stores: n, Clock: n}
-	run, err := lifecycle.New(n.link.lease, n.link.incarnation, meter.Host(host, ticket, n.sim.awaitTurn), runMachine{n.sim, ticket}, request)
+	host := lifecycle.Host{Name: n.Name, InlineBytes: n.sim.shape.inlineBytes, Sequencer: n, Clock: n}
+	host.Stores, host.Searches = workerStores{n.link.stores}, n.searches
+	run, err := lifecycle.New(n.link.lease, n.link.incarnation, meter.Host(host, ticket, n.sim.awaitTurn), runMachine{n, ticket}, request)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (n *workerNode) Call(ctx context.Context, request *pb.Request) (*pb.Respons
 	if request.GetReserve() != nil {
 		n.sim.Events[Reserved]++
 	}
-	response, err := n.sim.Bug.tamper(n.Name, request, &n.sim.auditor, func(request *pb.Request) (*pb.Response, error) { return n.link.call(ctx, request) })
+	response, err := n.sim.Bug.tamper(n.Name, request, &n.sim.auditor, func(request *pb.Request) (*pb.Response, error) { return n.link.Call(ctx, request) })
 	n.sim.auditAttempt(request, response)
 	n.sim.noteHeld(request, response)
 	n.sim.noteYield(request, response)
@@ -103,55 +103,29 @@ func (n *workerNode) Settings(ctx context.Context, epoch uint64) (*branch.Settin
 	return n.settings, nil
 }
 
-// Shards implements lifecycle.Stores.
-func (n *workerNode) Shards() int { return n.sim.shape.shards }
+// workerStores implements lifecycle.Stores.
+type workerStores struct{ *storeclient.Client }
 
-// At implements lifecycle.Stores.
-func (n *workerNode) At(_ string, version uint64) branch.Snapshot { return n.link.at(version) }
+func (s workerStores) At(tenant string, version uint64) branch.Snapshot {
+	return s.Client.At(tenant, version)
+}
 
-// Stage implements lifecycle.Stores. The workload's bodies are one piece each.
-func (n *workerNode) Stage(ctx context.Context, _ string, uploads []storeclient.Upload) ([]*pb.StageProof, error) {
-	pieces := make([]*pb.Piece, len(uploads))
-	for i, upload := range uploads {
-		pieces[i] = &pb.Piece{Shard: uint32(upload.Shard), Serial: upload.Body.Serial, Ordinal: upload.Body.Ordinal, Data: upload.Data}
-		if upload.Source != nil {
-			pieces[i].Data = make([]byte, upload.Body.Size)
-			if read, err := upload.Source.ReadAt(pieces[i].Data, 0); read < len(pieces[i].Data) {
-				return nil, err
-			}
+func (s workerStores) Commits(ctx context.Context, tenant string, first, last uint64) iter.Seq2[*pb.End, error] {
+	return s.Client.At(tenant, last).History(ctx, first, false)
+}
+
+// preempt gives a worker SIGTERM, and kills it a little later whether or not its runs have ended.
+func (s *simulation) preempt() {
+	n := world.Pick(s.World, s.workers...)
+	s.Note("%s is told to stop", n.Name)
+	n.stopping = true
+	alive := n.Alive()
+	s.history.Faults = append(s.history.Faults, fairness.Fault{Kind: fairness.WorkersLost, From: s.Elapsed(), To: math.MaxInt64})
+	s.After(s.Between(0, 3*time.Second), func() {
+		if alive() && !s.faults.over {
+			s.crash(n.Machine, (*world.Machine).Kill)
 		}
-	}
-	return n.link.stage(ctx, pieces)
-}
-
-// Receipt implements lifecycle.Stores.
-func (n *workerNode) Receipt(ctx context.Context, _, run string, index uint64) (*pb.End, uint64, error) {
-	reply, err := n.link.at(0).receipt(ctx, run, index)
-	return reply.GetEnd(), reply.GetIndex(), err
-}
-
-// RunBody implements lifecycle.Stores.
-func (n *workerNode) RunBody(ctx context.Context, _, run string, body *pb.Body) ([]byte, error) {
-	return n.link.at(0).runBody(ctx, run, body)
-}
-
-// Commits implements lifecycle.Stores.
-func (n *workerNode) Commits(ctx context.Context, _ string, first, last uint64) iter.Seq2[*pb.End, error] {
-	return func(yield func(*pb.End, error) bool) {
-		for version := first; version <= last; version++ {
-			request := &pb.HistoryRequest{First: version, Last: version}
-			reply, err := ask(ctx, n.link.at(version), keys.ShardOfVersion(version, n.Shards()), (*replica.Replica).History, request)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if len(reply.Ends) != 1 {
-				n.sim.failf("the history has %d commits at version %d", len(reply.Ends), version)
-			} else if !yield(reply.Ends[0], nil) {
-				return
-			}
-		}
-	}
+	})
 }
 
 // AfterFunc implements lifecycle.Clock.

@@ -46,6 +46,7 @@ func newHeader(seed uint64) *trace.Header {
 func policyText() string {
 	return policy.Render([]policy.Declaration{
 		{Path: "news", Rule: "append"}, {Path: "table", Rule: "lines"}, {Path: "lock", Rule: "keys", Format: merge.KeyValue},
+		{Path: toolLog, Rule: "append"}, {Path: checkedFile, Rule: "lines", Check: checkCommand},
 	})
 }
 
@@ -66,6 +67,7 @@ func (s *simulation) firstRun() *trace.Run {
 	}
 	return s.newRun("first", steps{
 		{Op: script.Write, Path: "news", Text: "news\n"}, {Op: script.Write, Path: "table", Text: table}, {Op: script.Write, Path: "lock", Text: "a=0\n"},
+		{Op: script.Write, Path: ignoreFile, Text: "*" + scratchSuffix + "\n"},
 	})
 }
 

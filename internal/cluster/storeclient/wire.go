@@ -20,7 +20,9 @@ func NewSimulated(
 	runtime tasks.Runtime, dial func(address string) SimulatedStore, config func() *pb.Config, cacheBytes int64,
 ) *Client {
 	connect := func(address string) wire { return wire{new(rpc.Client), dial(address)} }
-	return newClient(runtime, connect, config, cacheBytes)
+	c := newClient(runtime, connect, config, cacheBytes)
+	c.blocks = newShared[block, []byte](cacheBytes, 1) // no seed would decide which part evicts a page
+	return c
 }
 
 // Runtime returns the one in which the client's calls block.

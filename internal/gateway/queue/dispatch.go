@@ -250,10 +250,7 @@ func (t *scheduler) keepTicking() {
 		waiting, idle := t.tick(t.runtime.Now())
 		t.confirm(waiting)
 		if idle {
-			select {
-			case <-t.tickWanted:
-			case <-t.ctx.Done():
-			}
+			t.runtime.Receive(t.ctx, t.tickWanted)
 		}
 	}
 }

@@ -146,7 +146,7 @@ func (t *scheduler) keepSaving() {
 
 // save leaves any failure to the next.
 func (t *scheduler) save(c *campaign) {
-	waiting, cancel := context.WithTimeout(t.ctx, editWait)
+	waiting, cancel := t.runtime.WithTimeout(t.ctx, editWait)
 	defer cancel()
 	release, err := t.edit(waiting, c.place.Campaign)
 	if err != nil {

@@ -20,6 +20,8 @@ type Machine struct {
 	paused bool
 	held   []func()
 	tasks  []*task
+	// waiters are those of its tasks that wait in its Runtime.
+	waiters []waiter
 	// Stopped is why the process last stopped by itself.
 	Stopped error
 }
@@ -64,7 +66,7 @@ func (m *Machine) Kill() {
 	m.life++
 	m.up, m.paused, m.held, m.AfterEvent, m.AtDeath = false, false, nil, nil, nil
 	tasks := m.tasks
-	m.tasks = nil
+	m.tasks, m.waiters = nil, nil
 	for _, t := range tasks {
 		// Not at once, since the task may be the one that is running.
 		m.world.After(0, t.end)
@@ -117,6 +119,7 @@ func (m *Machine) run(life int, event func()) {
 		m.held = append(m.held, event)
 	default:
 		event()
+		m.resumeReady()
 		if m.AfterEvent != nil {
 			m.AfterEvent()
 		}

@@ -2,23 +2,20 @@ package sim
 
 import (
 	"context"
-	"math/big"
 	"slices"
 	"strings"
 
-	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// reader stands in for package snapshot, without its caches and hedging: it reads one version from the stores.
+// A reader is how the checks read one version. Unlike the real client it has no cache, and can keep to one replica.
 type reader struct {
 	link    *link
 	version uint64
 	// rank, if not negative, picks the one replica of each shard to ask.
-	rank        int
-	onlyCurrent bool
+	rank int
 }
 
 func (l *link) at(version uint64) reader { return reader{link: l, version: version, rank: -1} }
@@ -44,7 +41,7 @@ func (r reader) lookup(ctx context.Context, space pb.Space, names []string, cont
 	entries := make([]*pb.Entry, len(names))
 	for first := 0; first >= 0 && len(names) > 0; first = slices.Index(entries, nil) {
 		shard := storeapi.ShardOf(space, names[first], r.shards())
-		request := &pb.LookupRequest{Version: r.version, Space: space, Content: content, OnlyCurrent: r.onlyCurrent}
+		request := &pb.LookupRequest{Version: r.version, Space: space, Content: content}
 		var places []int
 		for place, name := range names {
 			if entries[place] == nil && storeapi.ShardOf(space, name, r.shards()) == shard {
@@ -93,24 +90,8 @@ func (r reader) Lookup(ctx context.Context, paths []string, content bool) ([]*pb
 	return r.lookup(ctx, pb.Space_PATHS, paths, content)
 }
 
-func (r reader) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
-	r.onlyCurrent = true
-	return storeapi.UnlessSuperseded(r.lookup(ctx, space, names, true))
-}
-
 func (r reader) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {
 	return r.list(ctx, storeapi.ShardOf(pb.Space_CONTEXT, dir, r.shards()), pb.Space_PATHS, dir, content)
-}
-
-func (reader) HasRange(*pb.Entry, int64, int) bool   { return false }
-func (reader) Cached(string, bool) *pb.Entry         { return nil }
-func (reader) CachedList(string) ([]*pb.Entry, bool) { return nil, false }
-
-func (reader) Listed(_ string, listed *pb.Entry) *pb.Entry {
-	if listed.Kind == pb.Entry_DIRECTORY {
-		return listed
-	}
-	return nil
 }
 
 // ReadRange relies on the workload's files being smaller than a page.
@@ -127,32 +108,6 @@ func (r reader) ReadRange(ctx context.Context, path string, file *pb.Entry, offs
 	request := &pb.ReadRequest{Shard: uint32(shard), Path: path, Version: file.Version, Offset: start, Length: uint32(end - start)}
 	reply, err := ask(ctx, r, shard, (*replica.Replica).Read, request)
 	return reply.GetData(), err
-}
-
-func (r reader) Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error) {
-	content, err := r.ReadRange(ctx, path, file, 0, int(file.Size))
-	return rope.New(content), err
-}
-
-func (r reader) ContextGet(ctx context.Context, key string) ([]byte, bool, error) {
-	entries, err := r.lookup(ctx, pb.Space_CONTEXT, []string{key}, true)
-	if err != nil {
-		return nil, false, err
-	}
-	return entries[0].Content, entries[0].Kind == pb.Entry_VALUE, nil
-}
-
-func (r reader) ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error) {
-	return r.keys(ctx, pb.Space_CONTEXT, prefix, values)
-}
-
-func (r reader) Counter(ctx context.Context, key string) (*big.Int, error) {
-	value := new(big.Int)
-	entries, err := r.lookup(ctx, pb.Space_COUNTERS, []string{key}, true)
-	if err != nil || entries[0].Kind == pb.Entry_MISSING {
-		return value, err
-	}
-	return value, value.UnmarshalText(entries[0].Content)
 }
 
 // Messages relies on the workload's mailboxes fitting in one reply.
@@ -173,7 +128,7 @@ func (r reader) receipt(ctx context.Context, run string, index uint64) (*pb.Rece
 	return ask(ctx, r, storeapi.ShardOf(pb.Space_CONTEXT, run, r.shards()), (*replica.Replica).Receipt, &pb.ReceiptRequest{Run: run, Index: index})
 }
 
-// output returns an ended run's output, which is smaller than a page.
+// runBody relies on the body being smaller than a page.
 func (r reader) runBody(ctx context.Context, run string, body *pb.Body) ([]byte, error) {
 	if body.GetSerial() == 0 {
 		return body.GetInline(), nil
@@ -191,57 +146,4 @@ func (r reader) output(ctx context.Context, end *pb.End) (*pb.Output, error) {
 	}
 	output := new(pb.Output)
 	return output, output.UnmarshalVT(data)
-}
-
-// stage sends pieces to every holder of their shards, until a majority of each shard's replicas has synced them.
-func (l *link) stage(ctx context.Context, pieces []*pb.Piece) (proofs []*pb.StageProof, err error) {
-	for _, piece := range pieces {
-		l.sim.auditor.staged[[2]uint64{piece.Serial, uint64(piece.Ordinal)}] = slices.Clone(piece.Data)
-	}
-	for ; ctx.Err() == nil; l.sim.Sleep(retryDelay) {
-		config, synced := l.config, map[string]uint64{}
-		enough := false
-		l.sim.Await(callTimeout, func(wake func()) {
-			for _, store := range l.sim.stores {
-				request := &pb.StageRequest{Pieces: slices.DeleteFunc(slices.Clone(pieces), func(piece *pb.Piece) bool {
-					return !slices.Contains(storeapi.Holders(config.Shards[piece.Shard]), store.Name)
-				})}
-				if len(request.Pieces) == 0 {
-					continue
-				}
-				copyLate(l, store.Machine, request, store.stage)
-				send(l.machine, store.Machine, request, store.stage, func(reply *pb.StageReply, err error) {
-					if err == nil && !enough {
-						synced[store.Name] = reply.Incarnation
-						if _, enough = prove(config, pieces, synced); enough {
-							wake()
-						}
-					}
-				})
-			}
-		})
-		if proofs, ok := prove(config, pieces, synced); ok {
-			return proofs, nil
-		}
-	}
-	return nil, ctx.Err()
-}
-
-func prove(config *pb.Config, pieces []*pb.Piece, synced map[string]uint64) (proofs []*pb.StageProof, enough bool) {
-	for number, shard := range config.Shards {
-		if !slices.ContainsFunc(pieces, func(piece *pb.Piece) bool { return int(piece.Shard) == number }) {
-			continue
-		}
-		proof := &pb.StageProof{Shard: uint32(number)}
-		for _, name := range shard.Replicas {
-			if incarnation, ok := synced[name]; ok {
-				proof.Incarnations = append(proof.Incarnations, incarnation)
-			}
-		}
-		if len(proof.Incarnations) <= len(shard.Replicas)/2 {
-			return nil, false
-		}
-		proofs = append(proofs, proof)
-	}
-	return proofs, true
 }
