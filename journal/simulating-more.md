@@ -28,13 +28,25 @@ A tool that repairs or refreshes trusts its work if it is told of no change. A c
 
 Statements covered by seeds 0 to 71 before, and by seeds 0 to 299 after. The parts at 0 were out of any seed's reach.
 
-COVERAGE
+| part | files | before | after |
+| --- | --- | ---: | ---: |
+| store client | `storeclient` | 0% | 83% |
+| workers' path cache | `storeclient/pathcache.go` | 0% | 99% |
+| searches | `search`, `searchclient`, and their files in `branch`, `lifecycle` and `replica` | 1% | 79% |
+| checks | `check`, `checkout`, `checkcache` and `rulechecks` in `branch` and `lifecycle` | 13% | 79% |
+| repairs | `repair`, `rebase*` and `owed` there | 50% | 86% |
+| refresh | `refresh`, `reread`, `screen` and `deliveries` there | 61% | 82% |
+| a branch's file calls | `fs`, `tree`, `file`, `special`, `prefetch`, `descent` and `forecast` in `branch` | 30% | 88% |
+| the queue | `gateway/queue` | 0% | 82% |
 
 300 seeds take about as much CPU as before: 0.67 s each with coverage on, against 0.75 s, on a busy machine.
 
 ## What it found
 
 - [`--auto-apply` ran its agent for ever](bugs/auto-apply-runs-for-ever.md) under a rule with a check.
+- [An apply could report six aborts.](bugs/apply-counts-a-sixth-abort.md)
+
+Two failures were the judge's. A queued run may be killed before its predecessor fails. A run from a snapshot may land without leaving the snapshot's version, if its reads still hold.
 
 ## The models stay apart
 
@@ -42,8 +54,8 @@ The load model and the share model were not folded in. They are useful because t
 
 | | work in one second of CPU |
 | --- | --- |
-| the simulation | about 200 commits |
+| the simulation | 170 commits, with coverage on |
 | the load model (`-scale 0.1 -duration 2m`) | 18,000 runs |
 | the share model | 1.2 mixes, each with floods that saturate its cluster |
 
-Ten minutes of the full load is 2.4 million runs. That is about two minutes in the model, and would be over three hours here.
+Ten minutes of the full load is 2.4 million runs. That is about two minutes in the model, and would be about four hours here.

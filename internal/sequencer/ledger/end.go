@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -24,7 +25,9 @@ func (rm *runManager) finish(r *run, finish *pb.Finish) *pb.Response {
 	last := numbered(receipt.Conflicts, r.attempt())
 	rm.fillReceipt(r, receipt)
 	if receipt.Reason == api.ReasonConflict && !r.between() {
-		receipt.ConflictAborts++
+		if r.aborts < limits.Attempts-1 || r.PlainRetry { // or it cannot have lost: it found that its changes no longer apply
+			receipt.ConflictAborts++
+		}
 		receipt.Conflicts = slices.Concat(receipt.Conflicts, last)
 	}
 	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
