@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -62,7 +63,7 @@ func (s *simulation) savedOutcomes(backup *api.QueuePart, c *campaign) map[strin
 			outcomes.UnmarshalVT(values[fmt.Sprint(batch, "/outcomes")]) != nil {
 			s.failf("a backup has an unreadable batch of %s", c.name)
 		}
-		known := append(outcomes.Runs, make([]uint32, len(index.Ids))...)
+		known := slices.Concat(outcomes.Runs, make([]uint32, len(index.Ids)))
 		for i, id := range index.Ids {
 			saved[id] = known[i]
 		}

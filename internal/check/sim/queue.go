@@ -76,7 +76,7 @@ func (queuePorts) Withdraw(context.Context, string)      {}
 func (queuePorts) Announce(context.Context, queue.Place) {}
 
 func (p queuePorts) Head(ctx context.Context) (version, index uint64, err error) {
-	response, err := p.gatewayNode.Ask(ctx, getHead())
+	response, err := p.Ask(ctx, getHead())
 	return response.GetHead(), response.GetIndex(), err
 }
 
@@ -147,7 +147,7 @@ func (p queuePorts) Find(ctx context.Context, tenant string, ids []string) (foun
 
 func (p queuePorts) Live(ctx context.Context, tenant string, ids []string) ([]string, error) {
 	recall := &pb.Recall{Runs: ids, AbsentAtIndex: math.MaxUint64}
-	response, err := p.gatewayNode.Ask(ctx, &pb.Request{Tenant: tenant, Call: &pb.Request_Recall{Recall: recall}})
+	response, err := p.Ask(ctx, &pb.Request{Tenant: tenant, Call: &pb.Request_Recall{Recall: recall}})
 	return response.GetKnown(), err
 }
 
@@ -179,7 +179,7 @@ func (p queuePorts) End(ctx context.Context, spec *api.RunSpec, ending *api.Rece
 	}
 	end, live, _, err := p.AnyRun(ctx, spec.Tenant, spec.Id)
 	if live != nil && ending.Outcome == api.Killed {
-		_, err = p.gatewayNode.Ask(ctx, &pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Run: spec.Id}}})
+		_, err = p.Ask(ctx, &pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Run: spec.Id}}})
 	}
 	if live != nil && err == nil {
 		end, err = p.AwaitEnd(ctx, live)
