@@ -18,6 +18,8 @@ func newMetrics(registry *prometheus.Registry, log *wal.Log) metrics {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "log_bytes", Help: "Size of the log on disk."}, func() float64 { return float64(log.Bytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "save_seconds_total", Help: "Time spent writing and syncing the log."},
+		func() float64 { return log.SaveTime().Seconds() })
 	return metrics{
 		busy:    factory.NewCounter(prometheus.CounterOpts{Name: "busy_seconds_total", Help: "Time that the one deciding thread spent working."}),
 		calls:   factory.NewCounter(prometheus.CounterOpts{Name: "calls_total", Help: "Calls received."}),

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
@@ -149,6 +151,7 @@ func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
 
 // apply applies a stretch of the log, getting any body that it lacks first.
 func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.FeedRequest, reply *pb.FeedReply) error {
+	defer prometheus.NewTimer(f.metrics.applySeconds).ObserveDuration()
 	feed, err := replica.NewFeed(request, reply)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 type metrics struct {
 	callSeconds                            *prometheus.HistogramVec
+	stageSeconds, applySeconds             prometheus.Histogram
 	stagedBytes, stageSyncs, fetchedPieces prometheus.Counter
 	repairedPieces, rebuilds               prometheus.Counter
 	scrubs, setAside, pulls                prometheus.Counter
@@ -24,6 +25,10 @@ func newMetrics(s *server) *metrics {
 	}
 	gauge := func(name, help string) prometheus.Gauge {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	buckets := prometheus.ExponentialBuckets(0.0001, 4, 8)
+	seconds := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
 	}
 	lowest := func(name, help string, of func(*pb.ShardProgress) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (value float64) {
@@ -43,8 +48,10 @@ func newMetrics(s *server) *metrics {
 	lowest("durable_index", "The log index up to which every shard would survive power loss.", (*pb.ShardProgress).GetDurableIndex)
 	return &metrics{
 		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: prefix + "call_seconds", Help: "How long reads take, waiting included.", Buckets: prometheus.ExponentialBuckets(0.0001, 4, 8),
+			Name: prefix + "call_seconds", Help: "How long reads take, waiting included.", Buckets: buckets,
 		}, []string{"call"}),
+		stageSeconds:   seconds("stage_seconds", "How long a group of pieces takes from arrival until it is synced."),
+		applySeconds:   seconds("apply_seconds", "How long a stretch of the log takes to apply, waiting for bodies included."),
 		stagedBytes:    counter("staged_bytes_total", "Bytes staged, with a fixed charge for each piece."),
 		pulls:          counter("pulls_total", "Stretches of the log received."),
 		stageSyncs:     counter("stage_syncs_total", "Groups of pieces synced."),

@@ -197,7 +197,9 @@ func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 	for _, call := range accepted {
 		call.reply(reply, err)
 	}
-	s.server.throttle.observe(time.Now(), time.Since(accepted[0].arrived))
+	took := time.Since(accepted[0].arrived)
+	s.server.throttle.observe(time.Now(), took)
+	s.server.metrics.stageSeconds.Observe(took.Seconds())
 	s.server.metrics.stagedBytes.Add(float64(size))
 	s.server.metrics.stageSyncs.Inc()
 }

@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -71,6 +73,8 @@ type Update struct {
 
 // Log is safe for concurrent use, but only one Save may run at a time.
 type Log struct {
+	saveTime atomic.Int64
+
 	fs      vfs.FS
 	dir     string
 	options Options
@@ -102,6 +106,7 @@ type slot struct {
 // Save writes and syncs an update. After one failure every Save fails, because nobody
 // knows what a failed sync left on the disk.
 func (l *Log) Save(update Update) error {
+	defer func(start time.Time) { l.saveTime.Add(int64(time.Since(start))) }(time.Now())
 	if l.failed == nil {
 		if err := l.save(update); err != nil {
 			l.failed = fmt.Errorf("writing the log in %s: %w", l.dir, err)
@@ -109,6 +114,9 @@ func (l *Log) Save(update Update) error {
 	}
 	return l.failed
 }
+
+// SaveTime returns the time that has been spent in Save. Any goroutine may call it.
+func (l *Log) SaveTime() time.Duration { return time.Duration(l.saveTime.Load()) }
 
 func (l *Log) save(update Update) error {
 	l.mu.Lock()
