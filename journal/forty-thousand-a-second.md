@@ -19,3 +19,23 @@ carry the same cursor, so each reply repeated all that had changed while it wait
 some 120,000 changes a second, to save about 80 calls. On one machine, replies came before the next request, and nothing showed.
 
 A cache now has one request out at a time, and a budget: 256 tags for each read that it answered or could have. One that is over its budget does not ask, which costs only lookups.
+
+**Loading was quadratic too.** Twenty million files took 245 s, in 40 imports at once, and filled the deciding thread. Each import that was published made all the others prepare again.
+With that mended they took 78 s.
+
+## Inline, at 3a3fe889
+
+Stores now had 6 cores, gateways 4 and worker machines 5. Two minutes of seed 8202 **landed 39,536 runs a second, with no violation** and no short window in 554.
+
+| role | cores that its processes used | of the machines', with tunnels |
+| --- | ---: | ---: |
+| workers, with the scripts' own 2.3 ms a run | 183 | 250 of 420 |
+| stores | 32 to 51 | 93 of 216 |
+| gateways | 14 | 41 of 84 |
+| sequencers | 6 | 9 of 24 |
+
+It missed the headline's latencies. Commit p99 was 886 ms, and added wait 248 ms at the median. The drain of 60 s was too short for long runs.
+Of all commits 0.92% were parked, and 16% of the lockfile's. The deciding thread was 45% busy for 80 s, and then 75% for half a minute, in which runs waited.
+
+**The second question.** Where do those waits come from, and what does a sandboxed run now cost a worker machine? A tenth of the cluster, at the same load for each machine,
+shows the disks' and the workers' part. Only the whole shows the leader's.
