@@ -103,15 +103,12 @@ func acceptedOf(accept *pb.Accept) *pb.Accepted {
 
 // checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
 func (rm *runManager) checkLease(c *call) *pb.Response {
-	if rm.state.leases[c.lease] {
+	if rm.state.leases.has(c.lease) {
 		return nil
 	}
 	rm.refusals.add(c.request.GetAccept(), nil, rm.state.index)
 	return &pb.Response{Status: pb.Response_FENCED}
 }
-
-// leaseOf stands for one incarnation of a node. Looking up a name would miss the processor's cache three times.
-func leaseOf(node string, incarnation uint64) uint64 { return hashID(node) ^ incarnation }
 
 // endedSince asks whether an id has ended after an index at which it had no receipt.
 func endedSince(id string, absentAt uint64) question {

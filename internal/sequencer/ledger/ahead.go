@@ -63,6 +63,7 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		lines = s.reservations.Lines(lines, c.reserved)
 		if c.newRun != nil {
 			lines = s.ended.line(lines, c.asks.keys[0])
+			lines = prefetch.Add(lines, s.leases.slot(c.lease))
 		}
 		if c.newRun != nil || c.commit != nil {
 			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))

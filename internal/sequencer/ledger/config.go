@@ -42,9 +42,9 @@ func shallowCopy(c *pb.Config) *pb.Config {
 func (s *State) setConfig(config *pb.Config) {
 	s.config = config
 	s.nodes = make(map[string]*pb.Node, len(config.Nodes))
-	s.leases = make(map[uint64]bool, len(config.Nodes))
+	s.leases = newLeaseSet(config.Nodes)
 	for _, node := range config.Nodes {
-		s.nodes[node.Name], s.leases[leaseOf(node.Name, node.Incarnation)] = node, !node.Lost
+		s.nodes[node.Name] = node
 	}
 	for _, settings := range config.Tenants {
 		if s.tenants[settings.Name] == nil {

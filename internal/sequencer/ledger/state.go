@@ -36,8 +36,8 @@ type State struct {
 	config  *pb.Config
 	tenants map[string]*tenant
 	nodes   map[string]*pb.Node
-	leases  map[uint64]bool // of those, by leaseOf
-	fenced  []*pb.Fenced    // oldest first
+	leases  *leaseSet    // of those
+	fenced  []*pb.Fenced // oldest first
 
 	// swept is a leader's clock at its last sweep, and 0 on a follower.
 	swept time.Duration
