@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	// A reply holds about feedBytes of log, or for shards that are catching up catchUpBytes. More than that is a backlog.
+	// A reply holds about feedBytes of the store's part of the log, or catchUpBytes while it catches up.
+	// More than that is a backlog.
 	feedBytes, catchUpBytes = 1 << 20, 4 << 20
 	// nearby is how many log entries a shard may trail the store's furthest one, and still share its feed.
 	nearby = 256
@@ -42,6 +44,9 @@ type follower struct {
 	failures int  // in a row
 	trimmed  bool // one of those was for that reason
 	asking   asking
+
+	usualWait  time.Duration // a moving average of how long reads wait for a pull
+	backlogged bool          // the last answer left some of the log, so the sequencer is not what lags
 }
 
 func (f *follower) run(ctx context.Context, r *replica.Replica) {
@@ -60,7 +65,7 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 		}
 		sequencers := f.node.Sequencers(f.config())
 		heard := f.link.Load().Heard().Index
-		reply, err := f.pull(ctx, sequencers[f.turn%len(sequencers)], request, assigned)
+		reply, err := f.pull(ctx, sequencers, request, assigned)
 		if err == nil && reply != nil && reply.ThroughIndex < request.FromIndex && reply.CommitIndex < heard {
 			err = errStalled // it hears its leader, and cannot follow
 		}
@@ -146,6 +151,9 @@ func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
 			}
 		}
 	}
+	// The sequencer counts the bytes of all shards.
+	scaled := int64(request.MaxBytes) * int64(len(f.shards)) / int64(max(len(progress), 1))
+	request.MaxBytes = uint32(min(scaled, math.MaxUint32))
 	return request
 }
 

@@ -13,7 +13,7 @@ type metrics struct {
 	stageSeconds, applySeconds             prometheus.Histogram
 	stagedBytes, stageSyncs, fetchedPieces prometheus.Counter
 	repairedPieces, rebuilds               prometheus.Counter
-	scrubs, setAside, pulls                prometheus.Counter
+	scrubs, setAside, pulls, hedgedPulls   prometheus.Counter
 	damagedPieces, freeBytes               prometheus.Gauge
 }
 
@@ -54,6 +54,7 @@ func newMetrics(s *server) *metrics {
 		applySeconds:   seconds("apply_seconds", "How long a stretch of the log takes to apply, waiting for bodies included."),
 		stagedBytes:    counter("staged_bytes_total", "Bytes staged, with a fixed charge for each piece."),
 		pulls:          counter("pulls_total", "Stretches of the log received."),
+		hedgedPulls:    counter("hedged_pulls_total", "Requests for the log that were repeated to another sequencer."),
 		stageSyncs:     counter("stage_syncs_total", "Groups of pieces synced."),
 		fetchedPieces:  counter("fetched_pieces_total", "Pieces fetched from peers."),
 		repairedPieces: counter("repaired_pieces_total", "Damaged pieces replaced from peers."),

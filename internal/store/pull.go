@@ -3,14 +3,18 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// feedPatience is how long a sequencer may leave readers waiting before the next is asked too.
+// feedPatience is how long a sequencer may leave readers waiting before the store leaves it.
 const feedPatience = 150 * time.Millisecond
+
+// A pull is hedged once a read has waited for hedgeFactor times as long as usual, and for minHedge at least.
+const hedgeFactor, minHedge = 3, 4 * time.Millisecond
 
 var (
 	errTrimmed = errors.New("the log no longer holds what this store needs next")
@@ -55,15 +59,43 @@ func (f *follower) ask(address string, request *pb.FeedRequest) {
 }
 
 // pull waits for the next stretch of the log. It returns nothing if the shards change meanwhile.
-func (f *follower) pull(ctx context.Context, address string, request *pb.FeedRequest, assigned <-chan struct{}) (*pb.FeedReply, error) {
+//
+// A commit needs only a majority, so the sequencer that feeds a store may lag while reads already want that version.
+// If a read waits for much longer than usual, pull hedges: it asks the next sequencer too, and stays with the quicker.
+func (f *follower) pull(
+	ctx context.Context, sequencers []string, request *pb.FeedRequest, assigned <-chan struct{},
+) (*pb.FeedReply, error) {
+	address, hedges := sequencers[f.turn%len(sequencers)], 0
 	f.ask(address, request)
 	tick := time.NewTicker(feedPatience)
 	defer tick.Stop()
+	var wanted <-chan time.Time
+	if f.front && !f.backlogged {
+		wanted = f.readers.nextParked()
+	}
+	var wantedAt time.Time
+	var hedge <-chan time.Time
 	for {
 		select {
 		case a := <-f.asking.answers:
-			if delete(f.asking.owing, a.from); a.err == nil || a.from == address {
+			delete(f.asking.owing, a.from)
+			f.backlogged = a.reply.GetThroughIndex() < a.reply.GetCommitIndex()
+			if a.err == nil && a.reply.ThroughIndex >= request.FromIndex && !wantedAt.IsZero() {
+				f.usualWait += (min(time.Since(wantedAt), f.hedgeDelay()) - f.usualWait) / 64
+				if winner := slices.Index(sequencers, a.from); winner >= 0 && a.from != address {
+					f.turn, f.switched = winner, time.Now()
+				}
+			}
+			if a.err == nil || a.from == address {
 				return a.reply, a.err
+			}
+		case wantedAt = <-wanted:
+			wanted, hedge = nil, time.After(f.hedgeDelay()-time.Since(wantedAt))
+		case <-hedge:
+			if hedges++; hedges < len(sequencers) {
+				f.metrics.hedgedPulls.Inc()
+				f.ask(sequencers[(f.turn+hedges)%len(sequencers)], request)
+				hedge = time.After(f.hedgeDelay())
 			}
 		case <-tick.C:
 			if f.node.Peers.To(address).Silent() || f.failures == 0 && f.front && f.starved.Swap(false) {
@@ -76,3 +108,5 @@ func (f *follower) pull(ctx context.Context, address string, request *pb.FeedReq
 		}
 	}
 }
+
+func (f *follower) hedgeDelay() time.Duration { return max(hedgeFactor*f.usualWait, minHedge) }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/node"
@@ -21,9 +23,10 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func TestAnAnswerCountsAfterTheStoreHasTurnedToAnotherSequencer(t *testing.T) {
+// newFollower also returns a function that starts a sequencer, which answers once a channel is closed.
+func newFollower(t *testing.T) (context.Context, *follower, func(answer <-chan struct{}) string) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+	t.Cleanup(cancel)
 	tls := must(must(must(pki.NewAuthority()).Issue("node", identity.Sequencer, "")).Mutual())
 	sequencer := func(answer <-chan struct{}) string {
 		server, listener := rpc.NewServer(tls), must(net.Listen("tcp", "127.0.0.1:0"))
@@ -37,21 +40,44 @@ func TestAnAnswerCountsAfterTheStoreHasTurnedToAnotherSequencer(t *testing.T) {
 		go server.Serve(ctx, listener)
 		return listener.Addr().String()
 	}
+	s := &server{node: &node.Node{Peers: rpc.NewPool(tls, nil)}}
+	t.Cleanup(s.node.Peers.Close)
+	s.readers = newReaders(s)
+	s.metrics = &metrics{hedgedPulls: prometheus.NewCounter(prometheus.CounterOpts{})}
+	return ctx, &follower{server: s, front: true}, sequencer
+}
+
+func TestAnAnswerCountsAfterTheStoreHasTurnedToAnotherSequencer(t *testing.T) {
+	ctx, f, sequencer := newFollower(t)
 	late := make(chan struct{})
 	first, second := sequencer(late), sequencer(nil)
-	f := &follower{server: &server{node: &node.Node{Peers: rpc.NewPool(tls, nil)}}, front: true}
-	defer f.node.Peers.Close()
 
 	f.starved.Store(true)
-	if _, err := f.pull(ctx, first, &pb.FeedRequest{FromIndex: 7}, nil); err == nil {
+	if _, err := f.pull(ctx, []string{first}, &pb.FeedRequest{FromIndex: 7}, nil); err == nil {
 		t.Fatal("with readers waiting, it did not turn from the first")
 	}
 	close(late)
 	var reply *pb.FeedReply
 	for reply == nil && ctx.Err() == nil {
-		reply, _ = f.pull(ctx, second, &pb.FeedRequest{FromIndex: 7}, nil) // a loaded machine can make the second seem silent
+		// A loaded machine can make the second seem silent.
+		reply, _ = f.pull(ctx, []string{second}, &pb.FeedRequest{FromIndex: 7}, nil)
 	}
 	if reply.GetThroughIndex() != 7 {
 		t.Fatalf("the first one's answer was lost: %v", reply)
+	}
+}
+
+func TestAReadDoesNotWaitForASequencerThatLags(t *testing.T) {
+	ctx, f, sequencer := newFollower(t)
+	atOnce := make(chan struct{})
+	close(atOnce)
+	sequencers := []string{sequencer(nil), sequencer(nil), sequencer(atOnce)}
+	f.readers.parked = []*read{{arrived: time.Now()}}
+	var reply *pb.FeedReply
+	for reply == nil && ctx.Err() == nil {
+		reply, _ = f.pull(ctx, sequencers, &pb.FeedRequest{FromIndex: 7}, nil)
+	}
+	if reply.GetThroughIndex() != 7 || f.turn != 2 {
+		t.Fatalf("it got %v, and will next ask sequencer %d", reply, f.turn)
 	}
 }

@@ -59,12 +59,12 @@ type readers struct {
 	retries       uint64
 	alarmed       bool // a timer will call retry
 	arrivals      int  // since the last call of demand
-	wanted        chan struct{}
+	wanted        chan time.Time
 }
 
 func newReaders(s *server) *readers {
 	return &readers{
-		wanted: make(chan struct{}, 1), server: s, limit: 2 * goruntime.Cores, queue: fairqueue.NewQueue[*read](fairqueue.Options{FIFO: s.node.Settings.FIFO}),
+		wanted: make(chan time.Time, 1), server: s, limit: 2 * goruntime.Cores, queue: fairqueue.NewQueue[*read](fairqueue.Options{FIFO: s.node.Settings.FIFO}),
 		scratches: sync.Pool{New: func() any { return new(replica.Scratch) }},
 	}
 }
@@ -84,16 +84,27 @@ func (r *readers) add(call *read) {
 }
 
 // demand returns a channel that says when a read is ahead of the replica, or nil if the log should be pulled at once.
-func (r *readers) demand() <-chan struct{} {
+func (r *readers) demand() <-chan time.Time {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	arrivals := r.arrivals
-	if r.arrivals = 0; arrivals >= eagerReads || len(r.parked) > 0 {
+	r.arrivals = 0
+	r.mutex.Unlock()
+	if arrivals >= eagerReads {
 		return nil
 	}
+	return r.nextParked()
+}
+
+// nextParked returns a channel that gives the arrival time of a read which is ahead of the replica, now or later.
+func (r *readers) nextParked() <-chan time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	select {
 	case <-r.wanted:
 	default:
+	}
+	if len(r.parked) > 0 {
+		r.wanted <- r.parked[0].arrived
 	}
 	return r.wanted
 }
@@ -130,7 +141,7 @@ func (r *readers) staff(now time.Time) {
 
 func (r *readers) park(call *read) {
 	select {
-	case r.wanted <- struct{}{}:
+	case r.wanted <- call.arrived:
 	default:
 	}
 	if r.parked = append(r.parked, call); !r.alarmed {

@@ -10,15 +10,18 @@ func (s Set) Cut(encoded []byte) ([]byte, error) { return (*Recent)(nil).Cut(s, 
 
 // Recent remembers the last committed batches that were parsed. Its zero value is ready, and it is safe for concurrent use.
 type Recent struct {
-	slots [256]struct {
-		sync.Mutex
-		index uint64
-		batch *Batch
-	}
+	small [256]recentSlot
+	large [8]recentSlot
 }
 
-// largestKept bounds what Recent keeps alive.
-const largestKept = 256 << 10
+type recentSlot struct {
+	sync.Mutex
+	index uint64
+	batch *Batch
+}
+
+// These sizes of batch bound what Recent keeps alive.
+const largestSmall, largestKept = 256 << 10, 8 << 20
 
 // Cut is Set.Cut for the batch at an index of the log. A nil Recent remembers nothing.
 func (r *Recent) Cut(set Set, index uint64, encoded []byte) ([]byte, error) {
@@ -36,7 +39,10 @@ func (r *Recent) parse(index uint64, encoded []byte, shards int) (*Batch, error)
 	if r == nil || len(encoded) > largestKept {
 		return Parse(encoded, shards)
 	}
-	slot := &r.slots[index%uint64(len(r.slots))]
+	slot := &r.small[index%uint64(len(r.small))]
+	if len(encoded) > largestSmall {
+		slot = &r.large[index%uint64(len(r.large))]
+	}
 	slot.Lock()
 	defer slot.Unlock()
 	if slot.batch != nil && slot.index == index {
