@@ -117,6 +117,7 @@ func (w *worker) follow(ctx context.Context) {
 
 // shareCPU gives the kernel the weights that admission asks for.
 func (w *worker) shareCPU() {
+	w.admission.SetWorkloads(w.link.TakeWorkloads())
 	for _, change := range w.admission.ShareCPU(w.cpu.used) {
 		if err := w.cpu.groups.SetWeight(change.Tenant, change.Weight); err != nil {
 			w.node.Log.Warn("cannot set a tenant's CPU weight", "tenant", change.Tenant, "error", err)

@@ -25,12 +25,13 @@ const (
 )
 
 type cpuAccount struct {
-	tag     float64
-	used    time.Duration // by its agents
-	charged int64         // the part of its work that the tag has
-	cores   float64       // that its agents have lately kept busy
-	refund  float64
-	weight  float64 // the kernel's
+	tag         float64
+	used        time.Duration // by its agents
+	charged     int64         // the part of its work that the tag has
+	cores       float64       // that its agents have lately kept busy
+	refund      float64
+	due, booked float64
+	weight      float64 // the kernel's
 }
 
 // A CPUWeight is a tenant's new weight for the kernel's scheduler.
@@ -55,10 +56,14 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.busyCores = 0
+	budget, idle, free := 0.0, float64(c.cores)*float64(TickInterval), c.cores
 	for i, l := range lines {
-		c.chargeCPU(l, totals[i])
+		idle -= float64(max(totals[i]-l.cpu.used, 0))
+		budget += c.chargeCPU(l, totals[i])
 		c.busyCores += l.cpu.cores
+		free -= l.queues[inline].computing + l.queues[sandboxes].computing
 	}
+	c.servePlan(lines, budget+kSpare*max(min(idle, float64(free)*float64(TickInterval)), 0))
 	c.advanceCPUTime(lines)
 	for _, l := range lines {
 		if weight := c.weighCPU(l); weight != l.cpu.weight {
@@ -68,18 +73,20 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 	return changes
 }
 
-func (c *Controller) chargeCPU(l *line, total time.Duration) {
+func (c *Controller) chargeCPU(l *line, total time.Duration) float64 {
 	a := &l.cpu
 	used := max(total-a.used, 0)
 	a.cores += gain * (float64(used)/float64(TickInterval) - a.cores)
 	work := l.work.Add(int64(used))
-	cost := float64(work - a.charged)
+	cost := float64(work-a.charged) * c.price(l)
 	if l.flows[commits].tag < c.gates[commits].now {
-		cost *= discount
+		cost *= kDiscount
 	}
-	refunded := min(a.refund, refundPart*cost)
+	refunded := min(a.refund, kRefund*cost)
 	a.used, a.charged, a.refund = max(a.used, total), work, a.refund-refunded
 	a.tag += (cost - refunded) / l.weight
+	a.due += cost - refunded
+	return cost - refunded
 }
 
 // advanceCPUTime moves virtual time to the tag of the last tenant that is needed to fill the cores, in order of tags.
@@ -99,12 +106,12 @@ func (c *Controller) advanceCPUTime(lines []*line) {
 // that weight until the tick after its next has started.
 func (c *Controller) weighCPU(l *line) float64 {
 	tick := float64(c.cores) * float64(TickInterval) / c.weight // of virtual time, if all tenants compute
-	l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-creditTicks*tick), c.cpuTime+creditTicks*tick)
+	l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-kCredit*tick-kFlight*l.cpu.booked/l.weight), c.cpuTime+kCredit*tick)
 	switch {
 	case l.runs == 0 || l.cpu.tag < c.cpuTime-tick:
-		return l.weight * cpuPriority
+		return l.weight * kPrio
 	case l.cpu.tag > c.cpuTime+tick:
-		return l.weight / cpuPriority
+		return l.weight / kPrio
 	}
 	return l.weight
 }

@@ -1,6 +1,9 @@
 package admission
 
-import "container/list"
+import (
+	"container/list"
+	"math"
+)
 
 // Ready work
 //
@@ -31,18 +34,24 @@ type ready struct {
 
 // excess returns by how many threads or runs one more would make a tenant's queues too long.
 func (c *Controller) excess(q *queue) int {
-	ticks := queueTicks + callsPerRun*c.window.unloaded/float64(TickInterval)
-	most := c.cores + 1 + int(q.ends.at(c.ticks)*ticks)
+	ticks := kQueue + callsPerRun*c.window.unloaded/float64(TickInterval)
+	most := c.cores + 1 + int(q.ends.at(c.ticks)*ticks+kPlan*kScatter*math.Sqrt(float64(max(q.placed-q.computing-q.calling, 0))))
 	return max(q.computing+1-most, 0) + c.excessCalls(q)
 }
 
 func (c *Controller) excessCalls(q *queue) int {
+	if kReads > 0 && q.line.cpu.weight > q.line.weight {
+		return max(q.calling+1-int(callingWindows*c.window.size+kReads*q.started.at(c.progress)), 0)
+	}
 	return max(q.calling+1-int(callingWindows*c.window.size), 0)
 }
 
 func (r *ready) sleeps() bool { return r.sleep > 2*queueTicks }
 
 func (c *Controller) wantsRun(q *queue) bool {
+	if kPlan > 0 {
+		return c.excess(q) == 0 && c.fitsPlan(q)
+	}
 	if !q.sleeps() {
 		return c.excess(q) == 0
 	}

@@ -82,6 +82,9 @@ func (l *Link) ConfigAtLeast(ctx context.Context, epoch uint64) (*pb.Config, err
 // Use returns what each tenant had used across the cluster at the last heartbeat.
 func (l *Link) Use() []*pb.TenantUse { return *l.use.Load() }
 
+// TakeWorkloads returns how the leader compared tenants at a worker's last heartbeat, and then nil until the next.
+func (l *Link) TakeWorkloads() *pb.Workloads { return l.workloads.Swap(nil) }
+
 // Poke brings the next heartbeat forward.
 func (l *Link) Poke() {
 	select {
@@ -149,6 +152,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 		return false
 	}
 	l.use.Store(&response.Use)
+	l.workloads.Store(response.Workloads)
 	l.heard.Store(&Heard{response.Index, beat.Node.Incarnation})
 	l.noteTold(beat, response)
 	if response.Config.GetEpoch() > beat.ConfigEpoch {

@@ -43,6 +43,8 @@ type Link struct {
 	told   map[string]uint64 // the CPU totals that the leader has, by tenant; only heartbeats use it
 	turn   uint64            // of connectAhead
 
+	workloads atomic.Pointer[pb.Workloads]
+
 	waiting  atomic.Int32 // calls under way
 	answered atomic.Bool  // some call was, since watch last looked
 	// refusal is the last error that a peer gave to a search for the leader.

@@ -49,6 +49,7 @@ type nodeManager struct {
 	rollback    rollback
 	pins        pins
 	use         []*pb.TenantUse
+	workloads   workloads
 	shortConfig *pb.Config
 }
 
@@ -130,6 +131,9 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	response := &pb.Response{KnowsUse: m.knowsUse, Stall: node.Stall}
 	if node.Role == roleGateway {
 		response.Use = nm.recentUse()
+	}
+	if node.Role == roleWorker {
+		response.Workloads = nm.workloads.hear(beat.Demands, s.tenants, nm.clock)
 	}
 	if beat.ConfigEpoch < s.config.Epoch {
 		response.Config = nm.configFor(node.Role)

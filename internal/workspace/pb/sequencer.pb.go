@@ -666,7 +666,9 @@ type Response struct {
 	// With SEARCH_AGAIN: the pause that was asked for has begun.
 	Pause bool `protobuf:"varint,50,opt,name=pause,proto3" json:"pause,omitempty"`
 	// Heartbeat, with FENCED: the incarnation that has the name.
-	Incarnation   uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A worker's heartbeat, unless the leader is new.
+	Workloads     *Workloads `protobuf:"bytes,170,opt,name=workloads,proto3" json:"workloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +871,68 @@ func (x *Response) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Response) GetWorkloads() *Workloads {
+	if x != nil {
+		return x.Workloads
+	}
+	return nil
+}
+
+// Workloads compares the work that all workers have lately done for each tenant, for its weight.
+// Tenants that have had very little are left out.
+type Workloads struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenants []string               `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Of each one's work to the most that any has had.
+	Ratios        []float32 `protobuf:"fixed32,2,rep,packed,name=ratios,proto3" json:"ratios,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Workloads) Reset() {
+	*x = Workloads{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Workloads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Workloads) ProtoMessage() {}
+
+func (x *Workloads) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Workloads.ProtoReflect.Descriptor instead.
+func (*Workloads) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Workloads) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Workloads) GetRatios() []float32 {
+	if x != nil {
+		return x.Ratios
+	}
+	return nil
+}
+
 type Start struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Serial  uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -904,7 +968,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +980,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +993,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Start) GetSerial() uint64 {
@@ -1053,7 +1117,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1129,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1142,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stale) GetKey() uint64 {
@@ -1120,7 +1184,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1196,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1209,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetQuota() string {
@@ -1212,7 +1276,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1288,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1301,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Accept) GetRun() string {
@@ -1400,7 +1464,7 @@ type Footprint struct {
 
 func (x *Footprint) Reset() {
 	*x = Footprint{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1476,7 @@ func (x *Footprint) String() string {
 func (*Footprint) ProtoMessage() {}
 
 func (x *Footprint) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1489,7 @@ func (x *Footprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
 func (*Footprint) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Footprint) GetReads() []uint64 {
@@ -1488,7 +1552,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1564,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1577,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Check) GetSince() uint64 {
@@ -1566,7 +1630,7 @@ type Amend struct {
 
 func (x *Amend) Reset() {
 	*x = Amend{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1642,7 @@ func (x *Amend) String() string {
 func (*Amend) ProtoMessage() {}
 
 func (x *Amend) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1655,7 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amend.ProtoReflect.Descriptor instead.
 func (*Amend) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Amend) GetTimeoutMs() uint32 {
@@ -1645,7 +1709,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1721,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1734,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetAttempt() *Attempt {
@@ -1717,7 +1781,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1793,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1806,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reserve) GetWanted() *Footprint {
@@ -1777,7 +1841,7 @@ type StageProof struct {
 
 func (x *StageProof) Reset() {
 	*x = StageProof{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1853,7 @@ func (x *StageProof) String() string {
 func (*StageProof) ProtoMessage() {}
 
 func (x *StageProof) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1866,7 @@ func (x *StageProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageProof.ProtoReflect.Descriptor instead.
 func (*StageProof) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageProof) GetShard() uint32 {
@@ -1841,7 +1905,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1917,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1930,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Submit) GetCommit() *Commit {
@@ -1931,7 +1995,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2007,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2020,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Permit) GetReviewed() bool {
@@ -2002,7 +2066,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2078,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2091,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -2087,7 +2151,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2163,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2176,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -2164,7 +2228,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2240,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2253,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -2261,7 +2325,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2337,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2350,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -2422,7 +2486,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2498,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2511,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Demand) GetTenant() string {
@@ -2495,7 +2559,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2571,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2584,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -2583,7 +2647,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2659,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2672,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -2675,7 +2739,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2751,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2764,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 // GetRun answers OK with the live run, or ENDED if the id is not live.
@@ -2715,7 +2779,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2791,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2804,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRun) GetRun() string {
@@ -2769,7 +2833,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2845,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2858,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -2822,7 +2886,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2898,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2911,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -2875,7 +2939,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2951,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2964,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Kill) GetRun() string {
@@ -2932,7 +2996,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3008,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3021,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -3015,7 +3079,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3091,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3104,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -3138,7 +3202,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x8d\t\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xcb\t\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -3167,7 +3231,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
 	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x14\n" +
 	"\x05pause\x182 \x01(\bR\x05pause\x12 \n" +
-	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xcd\x01\n" +
+	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12<\n" +
+	"\tworkloads\x18\xaa\x01 \x01(\v2\x1d.branchyard.cluster.WorkloadsR\tworkloads\"\xcd\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3187,7 +3252,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
 	"\fSEARCH_AGAIN\x10\x14\x12\r\n" +
-	"\tFORBIDDEN\x10<\"\xee\x03\n" +
+	"\tFORBIDDEN\x10<\"=\n" +
+	"\tWorkloads\x12\x18\n" +
+	"\atenants\x18\x01 \x03(\tR\atenants\x12\x16\n" +
+	"\x06ratios\x18\x02 \x03(\x02R\x06ratios\"\xee\x03\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -3398,119 +3466,121 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
 	(*Attempt)(nil),         // 2: branchyard.cluster.Attempt
 	(*Fence)(nil),           // 3: branchyard.cluster.Fence
 	(*Response)(nil),        // 4: branchyard.cluster.Response
-	(*Start)(nil),           // 5: branchyard.cluster.Start
-	(*Stale)(nil),           // 6: branchyard.cluster.Stale
-	(*Refusal)(nil),         // 7: branchyard.cluster.Refusal
-	(*Accept)(nil),          // 8: branchyard.cluster.Accept
-	(*Footprint)(nil),       // 9: branchyard.cluster.Footprint
-	(*Check)(nil),           // 10: branchyard.cluster.Check
-	(*Amend)(nil),           // 11: branchyard.cluster.Amend
-	(*Move)(nil),            // 12: branchyard.cluster.Move
-	(*Reserve)(nil),         // 13: branchyard.cluster.Reserve
-	(*StageProof)(nil),      // 14: branchyard.cluster.StageProof
-	(*Submit)(nil),          // 15: branchyard.cluster.Submit
-	(*Permit)(nil),          // 16: branchyard.cluster.Permit
-	(*Retry)(nil),           // 17: branchyard.cluster.Retry
-	(*Finish)(nil),          // 18: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 19: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 20: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 21: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 22: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 23: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 24: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 25: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 26: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 27: branchyard.cluster.Recall
-	(*Kill)(nil),            // 28: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 29: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 30: branchyard.cluster.Configure
-	(*GetChanges)(nil),      // 31: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 32: branchyard.v1.Receipt
-	(*Config)(nil),          // 33: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 34: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 35: branchyard.v1.Reservation
-	(*Changes)(nil),         // 36: branchyard.cluster.Changes
-	(*Entry)(nil),           // 37: branchyard.cluster.Entry
-	(*Commit)(nil),          // 38: branchyard.cluster.Commit
-	(*Body)(nil),            // 39: branchyard.cluster.Body
-	(*Searched)(nil),        // 40: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 41: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 42: branchyard.cluster.Mutation
-	(*Node)(nil),            // 43: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 44: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 45: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 46: branchyard.v1.Image
+	(*Workloads)(nil),       // 5: branchyard.cluster.Workloads
+	(*Start)(nil),           // 6: branchyard.cluster.Start
+	(*Stale)(nil),           // 7: branchyard.cluster.Stale
+	(*Refusal)(nil),         // 8: branchyard.cluster.Refusal
+	(*Accept)(nil),          // 9: branchyard.cluster.Accept
+	(*Footprint)(nil),       // 10: branchyard.cluster.Footprint
+	(*Check)(nil),           // 11: branchyard.cluster.Check
+	(*Amend)(nil),           // 12: branchyard.cluster.Amend
+	(*Move)(nil),            // 13: branchyard.cluster.Move
+	(*Reserve)(nil),         // 14: branchyard.cluster.Reserve
+	(*StageProof)(nil),      // 15: branchyard.cluster.StageProof
+	(*Submit)(nil),          // 16: branchyard.cluster.Submit
+	(*Permit)(nil),          // 17: branchyard.cluster.Permit
+	(*Retry)(nil),           // 18: branchyard.cluster.Retry
+	(*Finish)(nil),          // 19: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 20: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 21: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 22: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 23: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 24: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 25: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 26: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 27: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 28: branchyard.cluster.Recall
+	(*Kill)(nil),            // 29: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 30: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 31: branchyard.cluster.Configure
+	(*GetChanges)(nil),      // 32: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 33: branchyard.v1.Receipt
+	(*Config)(nil),          // 34: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 35: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 36: branchyard.v1.Reservation
+	(*Changes)(nil),         // 37: branchyard.cluster.Changes
+	(*Entry)(nil),           // 38: branchyard.cluster.Entry
+	(*Commit)(nil),          // 39: branchyard.cluster.Commit
+	(*Body)(nil),            // 40: branchyard.cluster.Body
+	(*Searched)(nil),        // 41: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 42: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 43: branchyard.cluster.Mutation
+	(*Node)(nil),            // 44: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 45: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 46: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 47: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
 	3,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
-	8,  // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
-	10, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
-	13, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
-	15, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	17, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	18, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	19, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	20, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	24, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	25, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	28, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	29, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	30, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	27, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	26, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	31, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	9,  // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
+	11, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
+	14, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
+	16, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
+	18, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	19, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	20, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	21, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	25, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	26, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	29, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	30, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	31, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	28, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	27, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	32, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	5,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	6,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	32, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	7,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	33, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	34, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	35, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	20, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	23, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	36, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	37, // 29: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	32, // 30: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
-	12, // 31: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
-	11, // 32: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
-	2,  // 33: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
-	9,  // 34: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	38, // 35: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	32, // 36: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	39, // 37: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	14, // 38: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	40, // 39: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	16, // 40: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	41, // 41: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	9,  // 42: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	32, // 43: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	39, // 44: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	39, // 45: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	14, // 46: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	42, // 47: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	14, // 48: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	43, // 49: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	22, // 50: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	23, // 51: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	21, // 52: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	44, // 53: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	44, // 54: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	45, // 55: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	46, // 56: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	6,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	7,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	33, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	8,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	34, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	35, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	36, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	21, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	24, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	37, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	5,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
+	38, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	33, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	13, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
+	12, // 33: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
+	2,  // 34: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
+	10, // 35: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	39, // 36: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	33, // 37: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	40, // 38: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	15, // 39: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	41, // 40: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	17, // 41: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	42, // 42: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	10, // 43: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	33, // 44: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	40, // 45: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	40, // 46: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	15, // 47: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	43, // 48: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	15, // 49: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	44, // 50: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	23, // 51: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	24, // 52: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	22, // 53: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	45, // 54: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	45, // 55: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	46, // 56: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	47, // 57: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -3541,15 +3611,15 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[10].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[29].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[11].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
