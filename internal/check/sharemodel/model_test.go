@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,13 +55,30 @@ func TestSharesHoldForAWideCommitAndAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestAFloodDoesNotSlowTenantsThatComputeOnAFewOfManyWorkers(t *testing.T) {
+	t.Parallel()
+	m := builds(3)
+	m.duration = 20 * time.Second
+	r := play(m, false)
+	var delays []time.Duration
+	for run := range r.trial.Runs {
+		if m.tenants[run.Tenant].usual == spinning && !run.Conflicted {
+			delays = append(delays, run.Ended-run.Arrived-run.Own)
+		}
+	}
+	slices.Sort(delays)
+	if p90 := delays[len(delays)*9/10]; r.SaturatedWindows == 0 || p90 > 200*time.Millisecond {
+		t.Errorf("%d windows were saturated, and a tenth of their runs were %v late", r.SaturatedWindows, p90)
+	}
+}
+
 func TestKnownShortShares(t *testing.T) {
 	for name, c := range map[string]struct {
 		seed   uint64
 		flood  kind
 		faults bool
 	}{
-		"long readers beside a flood that rewrites their files": {20, hotWriting, false},
+		"long readers beside a flood that rewrites their files": {17, hotWriting, false},
 		"a flood that reserves":                                 {27, reserving, false},
 		"two unlike floods":                                     {15, "", false},
 	} {

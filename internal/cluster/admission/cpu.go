@@ -15,23 +15,19 @@ import (
 const (
 	// A tenant's weight is multiplied or divided by cpuPriority.
 	cpuPriority = 8
-	// A tag stays within this many ticks of virtual time. With less, one run of a light tenant would put it ahead.
-	creditTicks = 20
-	// Attempts that lost to other tenants are refunded, up to this part of what the tenant goes on to use.
-	refundPart = 0.3
+	// A tag stays within this many ticks of virtual time.
+	creditTicks = 5
 	// A tenant that leaves turns at the gate for commits unused pays this part of its work. The promise owes it
 	// those commits unless it has had its whole share of CPU, and a queue errs by a few percent.
 	discount = 0.85
 )
 
 type cpuAccount struct {
-	tag         float64
-	used        time.Duration // by its agents
-	charged     int64         // the part of its work that the tag has
-	cores       float64       // that its agents have lately kept busy
-	refund      float64
-	due, booked float64
-	weight      float64 // the kernel's
+	tag     float64
+	used    time.Duration // by its agents
+	charged int64         // the part of its work that the tag has
+	cores   float64       // that its agents have lately kept busy
+	weight  float64       // the kernel's
 }
 
 // A CPUWeight is a tenant's new weight for the kernel's scheduler.
@@ -56,14 +52,10 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.busyCores = 0
-	budget, idle, free := 0.0, float64(c.cores)*float64(TickInterval), c.cores
 	for i, l := range lines {
-		idle -= float64(max(totals[i]-l.cpu.used, 0))
-		budget += c.chargeCPU(l, totals[i])
+		c.chargeCPU(l, totals[i])
 		c.busyCores += l.cpu.cores
-		free -= l.queues[inline].computing + l.queues[sandboxes].computing
 	}
-	c.servePlan(lines, budget+kSpare*max(min(idle, float64(free)*float64(TickInterval)), 0))
 	c.advanceCPUTime(lines)
 	for _, l := range lines {
 		if weight := c.weighCPU(l); weight != l.cpu.weight {
@@ -73,20 +65,18 @@ func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes [
 	return changes
 }
 
-func (c *Controller) chargeCPU(l *line, total time.Duration) float64 {
+func (c *Controller) chargeCPU(l *line, total time.Duration) {
 	a := &l.cpu
 	used := max(total-a.used, 0)
 	a.cores += gain * (float64(used)/float64(TickInterval) - a.cores)
 	work := l.work.Add(int64(used))
-	cost := float64(work-a.charged) * c.price(l)
+	cost := float64(work - a.charged)
+	c.serve(&l.service.work, &c.level.work, cost/l.weight)
 	if l.flows[commits].tag < c.gates[commits].now {
-		cost *= kDiscount
+		cost *= discount
 	}
-	refunded := min(a.refund, kRefund*cost)
-	a.used, a.charged, a.refund = max(a.used, total), work, a.refund-refunded
-	a.tag += (cost - refunded) / l.weight
-	a.due += cost - refunded
-	return cost - refunded
+	a.used, a.charged = max(a.used, total), work
+	a.tag += cost * c.price(l) / l.weight
 }
 
 // advanceCPUTime moves virtual time to the tag of the last tenant that is needed to fill the cores, in order of tags.
@@ -106,12 +96,12 @@ func (c *Controller) advanceCPUTime(lines []*line) {
 // that weight until the tick after its next has started.
 func (c *Controller) weighCPU(l *line) float64 {
 	tick := float64(c.cores) * float64(TickInterval) / c.weight // of virtual time, if all tenants compute
-	l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-kCredit*tick-kFlight*l.cpu.booked/l.weight), c.cpuTime+kCredit*tick)
+	l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-creditTicks*tick), c.cpuTime+creditTicks*tick)
 	switch {
 	case l.runs == 0 || l.cpu.tag < c.cpuTime-tick:
-		return l.weight * kPrio
+		return l.weight * cpuPriority
 	case l.cpu.tag > c.cpuTime+tick:
-		return l.weight / kPrio
+		return l.weight / cpuPriority
 	}
 	return l.weight
 }

@@ -36,9 +36,8 @@ func TestCPUIsSharedByWeightAndByAllTheWorkThatATenantCauses(t *testing.T) {
 		each func(*Ticket, time.Duration)
 		want float64
 	}{
-		"only its agents compute":        {func(*Ticket, time.Duration) {}, 3},
-		"as much is done on its behalf":  {func(t *Ticket, got time.Duration) { t.Charge(got) }, 1.5},
-		"it loses all to another tenant": {func(t *Ticket, got time.Duration) { t.Computed(got); t.Lost(true) }, 3 / (1 - refundPart)},
+		"only its agents compute":       {func(*Ticket, time.Duration) {}, 3},
+		"as much is done on its behalf": {func(t *Ticket, got time.Duration) { t.Charge(got) }, 1.5},
 	} {
 		m := computingModel()
 		m.SetWeight("heavy", 3)

@@ -45,21 +45,14 @@ type flow struct {
 // part inside.
 func (c *Controller) isOpen(number int, l *line) bool {
 	g, f := &c.gates[number], &l.flows[number]
-	size := c.window.size
-	if number == commits {
-		size *= kGate
-	}
-	return float64(g.inside) < size ||
-		f.tag < g.now && float64(f.inside) < size*l.weight/c.weight
+	return float64(g.inside) < c.window.size ||
+		f.tag < g.now && float64(f.inside) < c.window.size*l.weight/c.weight
 }
 
 // charge adds to a tenant's tag, and returns the tag at which that cost starts.
 func (c *Controller) charge(number int, l *line, cost float64) (start float64) {
 	g, f := &c.gates[number], &l.flows[number]
 	start = max(f.tag, g.now-g.credit)
-	if kGatePrice > 0 && number == commits {
-		cost *= c.price(l)
-	}
 	f.tag = start + cost/l.weight
 	return start
 }
@@ -109,6 +102,7 @@ func (t *Ticket) Commit(cost float64, turn func()) bool {
 	again := t.submitted
 	if t.commitCost, t.submitted = cost, true; !again {
 		l.work.Add(int64(cost * float64(unitWork)))
+		c.serve(&l.service.commits, &c.level.commits, cost/l.weight)
 	}
 	switch {
 	case again: // its searches have been followed to the head, and would fall behind

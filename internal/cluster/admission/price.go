@@ -1,30 +1,40 @@
 package admission
 
-import (
-	"math"
+import "github.com/branchyard/branchyard/internal/workspace/pb"
 
-	"github.com/branchyard/branchyard/internal/workspace/pb"
-)
+// The price of CPU
+//
+// A share is of the cluster. A tenant with fewer runs than there are workers can be far below that share, and far above
+// its share of each worker that it uses. So the less work it has had in the whole cluster, the less its work here adds
+// to its tag. See journal/shares-across-workers.md.
 
-// SetWorkloads takes the leader's comparison of tenants. It ignores nil, which a new leader sends.
+// leastPrice is for the tenants that the leader does not list.
+const leastPrice = 0.01
+
+// prices has what each tenant pays for its work, as of a tick.
+type prices struct {
+	byTenant map[string]float64
+	asOf     int
+}
+
+// SetWorkloads takes the leader's comparison of the tenants. It ignores nil.
 func (c *Controller) SetWorkloads(workloads *pb.Workloads) {
 	if workloads == nil || len(workloads.Tenants) != len(workloads.Ratios) {
 		return
 	}
-	ratios := make(map[string]float64, len(workloads.Tenants))
-	for i, tenant := range workloads.Tenants {
-		ratios[tenant] = float64(workloads.Ratios[i])
+	byTenant := make(map[string]float64, len(workloads.Tenants))
+	for i, ratio := range workloads.Ratios {
+		byTenant[workloads.Tenants[i]] = float64(ratio * ratio)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.workloads, c.workloadsAt = ratios, c.ticks
+	c.prices = prices{byTenant, c.ticks}
 }
 
-var kPrice, kGuard, kGatePrice = Knob("price", 2), Knob("guard", 0), Knob("gprice", 0)
-
+// price is 1 for all while the leader is silent. It is also 1 for a tenant with a backlog, which has work everywhere.
 func (c *Controller) price(l *line) float64 {
-	if c.workloads == nil || c.ticks-c.workloadsAt > usualTicks || kGuard > 0 && c.backlogged(l) {
+	if c.prices.byTenant == nil || c.ticks-c.prices.asOf > usualTicks || c.backlogged(l) {
 		return 1
 	}
-	return math.Pow(max(c.workloads[l.tenant], 0.1), kPrice)
+	return max(c.prices.byTenant[l.tenant], leastPrice)
 }

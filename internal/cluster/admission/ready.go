@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"container/list"
-	"math"
-)
+import "container/list"
 
 // Ready work
 //
@@ -29,29 +26,23 @@ type ready struct {
 	suspended bool      // some of those may not be sampled
 	// sleep is the ticks by which its usual run sleeps longer than it computes, and tokens its starts if that is long.
 	sleep, tokens float64
-	ends          rate
+	starts, ends  rate
 }
 
 // excess returns by how many threads or runs one more would make a tenant's queues too long.
 func (c *Controller) excess(q *queue) int {
-	ticks := kQueue + callsPerRun*c.window.unloaded/float64(TickInterval)
-	most := c.cores + 1 + int(q.ends.at(c.ticks)*ticks+kPlan*kScatter*math.Sqrt(float64(max(q.placed-q.computing-q.calling, 0))))
+	ticks := queueTicks + callsPerRun*c.window.unloaded/float64(TickInterval)
+	most := c.cores + 1 + int(q.ends.at(c.ticks)*ticks)
 	return max(q.computing+1-most, 0) + c.excessCalls(q)
 }
 
 func (c *Controller) excessCalls(q *queue) int {
-	if kReads > 0 && q.line.cpu.weight > q.line.weight {
-		return max(q.calling+1-int(callingWindows*c.window.size+kReads*q.started.at(c.progress)), 0)
-	}
 	return max(q.calling+1-int(callingWindows*c.window.size), 0)
 }
 
 func (r *ready) sleeps() bool { return r.sleep > 2*queueTicks }
 
 func (c *Controller) wantsRun(q *queue) bool {
-	if kPlan > 0 {
-		return c.excess(q) == 0 && c.fitsPlan(q)
-	}
 	if !q.sleeps() {
 		return c.excess(q) == 0
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // Report returns what each tenant has had since the last report and what it has waiting, for the leader's accounts.
-// Only a leader of release 0.3 reads the amounts of work.
+// Only a leader of release 0.3 reads the amount of work that waits.
 func (c *Controller) Report() (demands []*pb.Demand) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -58,7 +57,7 @@ func (sc *scheduler) holdCommit(r *run) bool {
 		return r.state == held
 	}
 	again := r.submitted == r.attempt()
-	if r.submitted = r.attempt(); again || noHold || t.queued == 0 || r.owner.Count() > 0 || len(r.chunks) > 0 {
+	if r.submitted = r.attempt(); again || t.queued == 0 || r.owner.Count() > 0 || len(r.chunks) > 0 {
 		return false
 	}
 	t.length += smoothing * (min(sc.now.Sub(time.Unix(0, r.UnixNs)), longestHold).Seconds() - t.length)
@@ -85,4 +84,3 @@ func (sc *scheduler) releaseCommits(t *tenant) {
 		sc.tryOrWait(r, r.wait.call)
 	}
 }
-var noHold = os.Getenv("K_hold") == "0"

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -24,40 +22,48 @@ const (
 
 // workloads has the work that workers have lately done for each tenant.
 type workloads struct {
-	recent   map[string]float64 // in microseconds, for its weight
-	compared time.Duration
-	summary  *pb.Workloads // nil until the first step
+	byNumber []workload
+	// next is when they are next compared. Until the first time, nothing is known.
+	next  time.Duration
+	known bool
 }
 
-// hear counts a worker's report, and returns what to tell it.
+type workload struct {
+	recent float64 // in microseconds, for the tenant's weight
+	ratio  float32 // of that to the largest, at the last step
+}
+
+// hear counts a worker's report, and returns how the tenants in it compare, or nil if that is not yet known.
 func (w *workloads) hear(demands []*pb.Demand, tenants map[string]*tenant, clock time.Duration) *pb.Workloads {
-	if w.recent == nil {
-		w.recent, w.compared = map[string]float64{}, clock
-	}
-	for _, demand := range demands {
-		if t := tenants[demand.GetTenant()]; t != nil {
-			w.recent[t.Name] += float64(demand.WorkUs) / float64(max(t.Weight, 1))
-		}
-	}
-	if clock-w.compared >= workloadStep {
-		w.compared = clock
+	w.byNumber = append(w.byNumber, make([]workload, len(tenants)-len(w.byNumber))...)
+	if clock >= w.next {
+		w.known, w.next = w.next > 0, clock+workloadStep
 		w.compare()
 	}
-	return w.summary
+	reply := &pb.Workloads{}
+	for _, demand := range demands {
+		t := tenants[demand.GetTenant()]
+		if t == nil {
+			continue
+		}
+		load := &w.byNumber[t.number]
+		load.recent = max(load.recent+float64(demand.WorkUs)/float64(max(t.Weight, 1)), 0)
+		if load.ratio >= leastWorkload {
+			reply.Tenants, reply.Ratios = append(reply.Tenants, t.Name), append(reply.Ratios, load.ratio)
+		}
+	}
+	if !w.known {
+		return nil
+	}
+	return reply
 }
 
 func (w *workloads) compare() {
-	maps.DeleteFunc(w.recent, func(_ string, work float64) bool { return work < 1 })
-	var most float64
-	for _, work := range w.recent {
-		most = max(most, work)
+	most := 1.0
+	for _, load := range w.byNumber {
+		most = max(most, load.recent)
 	}
-	w.summary = &pb.Workloads{}
-	for _, name := range slices.Sorted(maps.Keys(w.recent)) {
-		if ratio := w.recent[name] / most; ratio >= leastWorkload {
-			w.summary.Tenants = append(w.summary.Tenants, name)
-			w.summary.Ratios = append(w.summary.Ratios, float32(ratio))
-		}
-		w.recent[name] *= workloadKept
+	for i, load := range w.byNumber {
+		w.byNumber[i] = workload{recent: load.recent * workloadKept, ratio: float32(load.recent / most)}
 	}
 }

@@ -879,7 +879,7 @@ func (x *Response) GetWorkloads() *Workloads {
 }
 
 // Workloads compares the work that all workers have lately done for each tenant, for its weight.
-// Tenants that have had very little are left out.
+// It has the tenants of the heartbeat's demands, except those that have had very little.
 type Workloads struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenants []string               `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`

@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// A sleeper is a tenant that always has some runs offered, each of which sleeps and commits.
+type sleeper struct {
+	tenant string
+	runs   int
+	sleep  time.Duration
+	work   time.Duration
+}
+
+// sleep plays sleepers for some time. It leaves their runs under way.
+func (m *model) sleep(duration time.Duration, sleepers ...sleeper) {
+	work := map[string]time.Duration{}
+	for range duration / TickInterval {
+		for _, s := range sleepers {
+			m.offerAs(Offer{Tenant: s.tenant, Sandbox: true}, s.runs-m.line(s.tenant).runs, s.sleep)
+			work[s.tenant] = s.work
+		}
+		m.ShareCPU(func(string) time.Duration { return 0 })
+		m.Tick()
+		for _, run := range slices.Clone(m.queue) {
+			if time.Duration(m.ticks-run.started)*TickInterval >= run.cost {
+				m.queue = slices.DeleteFunc(m.queue, func(other *modelRun) bool { return other == run })
+				m.done[run.tenant]++
+				run.ticket.Charge(work[run.tenant])
+				run.ticket.Commit(1, func() {})
+				run.ticket.Done()
+			}
+		}
+		m.sample()
+	}
+}
+
+// The quick tenant keeps two of the eight sandboxes. The other needs about ten to get as much.
+func TestSleepersGetTheSandboxesThatTheirShareTakes(t *testing.T) {
+	slow := sleeper{"slow", 30, time.Second, 10 * time.Millisecond}
+	for resource, quick := range map[string]sleeper{
+		"commits": {"quick", 2, 200 * time.Millisecond, time.Millisecond},
+		"CPU":     {"quick", 2, time.Second, 50 * time.Millisecond},
+	} {
+		m := newModel(false)
+		m.sleep(30*time.Second, quick, slow)
+		if landed := m.done["slow"]; landed < 240 || landed > 300 {
+			t.Errorf("%s: %d runs landed, and 300 would equal the other's", resource, landed)
+		}
+	}
+}
+
+func TestSandboxesReturnToCapacityOnceATenantIsAlone(t *testing.T) {
+	m, red := newModel(false), sleeper{"red", 30, time.Second, time.Millisecond}
+	m.sleep(5*time.Second, sleeper{"quick", 2, 100 * time.Millisecond, time.Millisecond}, red)
+	beside := m.Load().Sandboxes.Running
+	m.sleep(10*time.Second, red)
+	if alone := m.Load().Sandboxes.Running; beside <= 8 || alone != 8 {
+		t.Errorf("%d sandboxes ran beside the other tenant, and %d after it", beside, alone)
+	}
+}
+
+func TestATenantThatFallsShortLeavesSandboxesForNewcomers(t *testing.T) {
+	m := newModel(false)
+	m.sleep(10*time.Second, sleeper{"quick", 2, 100 * time.Millisecond, time.Millisecond}, sleeper{"hung", 30, time.Hour, 0})
+	m.SetWeight("new", 100)
+	m.offerAs(Offer{Tenant: "new", Sandbox: true}, 6, 0)
+	if m.started("hung") < 14 || m.started("hung") > 16 || m.started("new") != 6 {
+		t.Errorf("%d runs hang, and %d of the newcomer's have started", m.started("hung"), m.started("new"))
+	}
+}

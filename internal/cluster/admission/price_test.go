@@ -1,0 +1,34 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func TestATenantThatHasLittleOfTheClusterMayHaveMostOfOneWorker(t *testing.T) {
+	for name, c := range map[string]struct {
+		runs, heardFor int
+		ratio          float32
+		least, most    float64
+	}{
+		"it has little elsewhere": {modelCores + 1, longestWait, 0.1, 0.7, 1},
+		"it has as much":          {modelCores + 1, longestWait, 1, 0.23, 0.27},
+		"it has a backlog":        {100, longestWait, 0.1, 0.23, 0.28},
+		"the leader falls silent": {modelCores + 1, 1, 0.1, 0.25, 0.4},
+	} {
+		m := computingModel()
+		m.SetWeight("flood", 3)
+		m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 100, 0)
+		m.offerAs(Offer{Tenant: "builds", Sandbox: true}, c.runs, 0)
+		got := shareCores(m, func(string, time.Duration) {
+			if m.ticks <= c.heardFor {
+				m.SetWorkloads(&pb.Workloads{Tenants: []string{"flood", "builds"}, Ratios: []float32{1, c.ratio}})
+			}
+		})
+		if part := got["builds"] / (got["builds"] + got["flood"]); part < c.least || part > c.most {
+			t.Errorf("%s: it got %.2f of the CPU", name, part)
+		}
+	}
+}
