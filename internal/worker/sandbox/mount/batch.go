@@ -84,7 +84,7 @@ func (c *connection) startFetch() {
 		close(next.fetched)
 		c.lockAhead()
 		defer c.answering.Unlock()
-		_ = c.raw.Control(func(device uintptr) { c.finish(int(device), next) }) // an ended connection needs no answer
+		_ = c.device.use(func(device int) { c.finish(device, next) }) // an ended connection needs no answer
 	})
 }
 

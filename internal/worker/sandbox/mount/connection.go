@@ -1,9 +1,7 @@
 package mount
 
 import (
-	"errors"
 	"math"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -34,8 +32,7 @@ var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 // connection answers the kernel's requests, one at a time. Those that need the stores wait apart: see batch.
 // An idle connection holds no thread and no buffer.
 type connection struct {
-	device   *os.File
-	raw      syscall.RawConn
+	device   *endpoint
 	protocol *fuse.ProtocolServer
 	closing  atomic.Bool
 	done     chan struct{}
@@ -52,32 +49,67 @@ type connection struct {
 	batches  batches
 }
 
-func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
-	if err := syscall.SetNonblock(device, true); err != nil {
-		return nil, errors.Join(err, syscall.Close(device))
+func newConnection(fd int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
+	device, err := newEndpoint(fd)
+	if err != nil {
+		return nil, err
 	}
-	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, poller: newBusyPoller(charge, startingRequests), done: make(chan struct{})}
-	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
+	c := &connection{device: device, protocol: protocol, done: make(chan struct{})}
+	c.poller = newBusyPoller(charge, startingRequests)
 	return c, nil
 }
 
 // serve returns when the connection is closed or the file system is unmounted.
 func (c *connection) serve() {
 	defer close(c.done)
-	defer c.device.Close()                     // whatever ended the loop, no process may wait for an answer
-	_ = c.raw.Read(func(device uintptr) bool { // an error means that it was closed
-		for {
-			c.answering.Lock()
-			more := true
-			ended := c.answerAll(int(device), func() bool { more = c.wanted.Load() == 0 && !c.closing.Load(); return more })
-			c.answering.Unlock()
-			// The poller tells only of new requests, so the server sleeps only once it has found none.
-			if ended = ended || c.closing.Load(); ended || more {
-				return ended
-			}
-			runtime.Gosched()
+	defer c.device.close() // whatever ended the loop, no process may wait for an answer
+	for {
+		state := ended
+		c.device.watch(func(device int) bool {
+			state = c.answerUntilIdle(device, true)
+			return state != idle
+		})
+		if state != busy {
+			return
 		}
-	})
+		c.device.unwatch()
+		err := c.device.use(func(device int) { state = c.answerUntilIdle(device, false) })
+		if err != nil || state == ended {
+			return
+		}
+	}
+}
+
+// A serverState says why the server stopped answering.
+type serverState int
+
+const (
+	idle serverState = iota
+	busy
+	ended
+)
+
+// answerUntilIdle takes the lock, and gives way to whoever else wants it. With untilBusy, it also stops once polling pays.
+func (c *connection) answerUntilIdle(device int, untilBusy bool) serverState {
+	for {
+		c.answering.Lock()
+		more, isBusy := true, false
+		hasEnded := c.answerAll(device, func() bool {
+			isBusy = untilBusy && c.poller.pays()
+			more = c.wanted.Load() == 0 && !c.closing.Load() && !isBusy
+			return more
+		})
+		c.answering.Unlock()
+		switch {
+		case hasEnded || c.closing.Load():
+			return ended
+		case isBusy:
+			return busy
+		case more: // Go's poller tells only of new requests, so the server sleeps only once it has found none
+			return idle
+		}
+		runtime.Gosched()
+	}
 }
 
 // between answers the requests that are queued, and makes a change before any other is read.
@@ -101,9 +133,9 @@ func (c *connection) answerQueued(most int, change func()) {
 	defer c.answering.Unlock()
 	c.poller = newBusyPoller(c.poller.charge, math.MaxInt)
 	more := func() bool { most--; return most >= 0 }
-	_ = c.raw.Control(func(device uintptr) { // an ended connection has no requests
-		c.answerAll(int(device), more)
-		c.finishAll(int(device))
+	_ = c.device.use(func(device int) { // an ended connection has no requests
+		c.answerAll(device, more)
+		c.finishAll(device)
 	})
 	c.poller, c.shortcut = newBusyPoller(c.poller.charge, startingRequests), nil
 	change()
@@ -164,6 +196,6 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 // close ends the connection.
 func (c *connection) close() {
 	c.closing.Store(true)
-	c.device.Close()
+	c.device.close()
 	<-c.done
 }

@@ -39,11 +39,11 @@ func transfer(call uintptr, device int, message []byte) (int, syscall.Errno) {
 }
 
 // sendParts is transfer for writing a message that is in parts. It reports no error.
-func sendParts(device uintptr, parts [3][]byte) {
+func sendParts(device int, parts [3][]byte) {
 	var vector [len(parts)]syscall.Iovec
 	for i, part := range parts {
 		vector[i].Base = unsafe.SliceData(part)
 		vector[i].SetLen(len(part))
 	}
-	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITEV, device, uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)))
+	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)))
 }

@@ -33,7 +33,7 @@ func (c *connection) storeContent(n *node, offset int64, content, padding []byte
 	body := fuse.NotifyStoreOut{Nodeid: n.kernelID(), Offset: uint64(offset), Size: uint32(size)}
 	header := encodeMessage(fuse.NOTIFY_STORE_CACHE, body, size)
 	// It fails only if the kernel no longer knows the file.
-	_ = c.raw.Control(func(device uintptr) { sendParts(device, [...][]byte{header, content, padding}) })
+	_ = c.device.use(func(device int) { sendParts(device, [...][]byte{header, content, padding}) })
 }
 
 // notify sends a message that has no reply.
@@ -43,6 +43,6 @@ func (c *connection) notify(code int32, body any, payload ...[]byte) (err error)
 		size += len(part)
 	}
 	parts := append([][]byte{encodeMessage(code, body, size)}, payload...)
-	closed := c.raw.Control(func(device uintptr) { _, err = unix.Writev(int(device), parts) })
+	closed := c.device.use(func(device int) { _, err = unix.Writev(device, parts) })
 	return cmp.Or(closed, err)
 }

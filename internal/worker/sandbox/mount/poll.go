@@ -11,6 +11,8 @@ const (
 	maxRest = 64
 	// startingRequests are answered without polling. It spends CPU to save time, and so few take none that matters.
 	startingRequests = 256
+	// paysAfter is how many requests in a row polling must find, for the server to count as busy.
+	paysAfter = 4
 	// requestCost is about what one request costs the worker in CPU.
 	requestCost = 20 * time.Microsecond
 )
@@ -27,6 +29,8 @@ type busyPoller struct {
 	// since is zero unless it is polling.
 	since  time.Time
 	waited time.Duration
+	// found counts the requests since it last gave up.
+	found int
 }
 
 func newBusyPoller(charge func(time.Duration), resting int) busyPoller {
@@ -38,6 +42,7 @@ func (p *busyPoller) answered() {
 	p.charge(max(requestCost, p.waited))
 	if !p.since.IsZero() {
 		p.rest = 0
+		p.found++
 	}
 	if p.since, p.waited = (time.Time{}), 0; p.resting > 0 {
 		p.resting--
@@ -46,8 +51,10 @@ func (p *busyPoller) answered() {
 	}
 }
 
+func (p *busyPoller) pays() bool { return p.found >= paysAfter }
+
 // stop leaves the processor to a fetch, without counting that against polling.
-func (p *busyPoller) stop() { p.since = time.Time{} }
+func (p *busyPoller) stop() { p.since, p.found = time.Time{}, 0 }
 
 // stay is called when no request is queued, and reports whether to ask again.
 func (p *busyPoller) stay() bool {
