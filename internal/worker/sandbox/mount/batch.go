@@ -101,6 +101,7 @@ func (c *connection) finish(device int, fetched *batch) {
 	for _, request := range fetched.requests {
 		c.answer(device, b, request)
 	}
+	c.senders.flush()
 	c.batches.finishing = false
 	c.batches.count -= len(fetched.requests)
 }

@@ -42,6 +42,9 @@ type connection struct {
 	// wanted counts those who wait for that lock, to whom the server gives way.
 	wanted atomic.Int32
 	poller busyPoller
+	// reply holds what the request in progress has added to its reply.
+	reply   reply
+	senders senders
 	// afterReply, if the request in progress sets it, runs once its reply is on its way.
 	afterReply func()
 	// shortcut, if the last request set it, is offered the next one, and reports whether it has answered it.
@@ -55,6 +58,7 @@ func newConnection(fd int, protocol *fuse.ProtocolServer, charge func(time.Durat
 		return nil, err
 	}
 	c := &connection{device: device, protocol: protocol, done: make(chan struct{})}
+	c.senders.charge = charge
 	c.poller = newBusyPoller(charge, startingRequests)
 	return c, nil
 }
@@ -145,6 +149,7 @@ func (c *connection) answerQueued(most int, change func()) {
 func (c *connection) answerAll(device int, more func() bool) bool {
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
+	defer c.senders.flush()
 	for more() {
 		switch size, errno := transfer(syscall.SYS_READ, device, b.request[:]); {
 		case errno == 0:
@@ -162,6 +167,8 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 			return false
 		case !c.poller.stay():
 			return false
+		default:
+			c.senders.caughtUp()
 		}
 	}
 	if c.batches.filling != nil {
@@ -177,6 +184,8 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 		}
 	}
 	size, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{b.reply[:]})
+	answer := c.reply
+	c.reply = reply{}
 	if c.batches.take(request) {
 		return
 	}
@@ -185,7 +194,8 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 		copy(unique(b.reply[:]), unique(request))
 	}
 	if size > 0 {
-		_, _ = transfer(syscall.SYS_WRITE, device, b.reply[:size]) // it fails if the caller has died
+		answer.message[0] = b.reply[:size]
+		c.senders.send(device, answer)
 	}
 	if after := c.afterReply; after != nil {
 		c.afterReply = nil

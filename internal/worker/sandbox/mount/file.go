@@ -57,6 +57,15 @@ func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Re
 		}
 		m.window.sawRead()
 		m.reads.Add(1)
+		if !r.removed {
+			content, committed, err := r.fs.Committed(r.path, int64(in.Offset), int(in.Size))
+			if committed {
+				copy(m.kernel.reply.message[1:], content[:])
+			}
+			if committed || err != nil {
+				return err
+			}
+		}
 		file, err := m.content(r)
 		if err == nil {
 			count, err = file.ReadAt(buffer[:in.Size], int64(in.Offset))

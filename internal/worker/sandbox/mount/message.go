@@ -38,12 +38,18 @@ func transfer(call uintptr, device int, message []byte) (int, syscall.Errno) {
 	return int(size), errno
 }
 
-// sendParts is transfer for writing a message that is in parts. It reports no error.
-func sendParts(device int, parts [3][]byte) {
-	var vector [len(parts)]syscall.Iovec
-	for i, part := range parts {
+// parts is a message that is not in one piece. The first has the header.
+type parts [3][]byte
+
+// sendParts is transfer for writing those. It fails only if the caller has died, or the kernel no longer knows the file.
+func sendParts(device int, message parts) {
+	var vector [len(message)]syscall.Iovec
+	size := 0
+	for i, part := range message {
 		vector[i].Base = unsafe.SliceData(part)
 		vector[i].SetLen(len(part))
+		size += len(part)
 	}
+	binary.NativeEndian.PutUint32(message[0], uint32(size))
 	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)))
 }

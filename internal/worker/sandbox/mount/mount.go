@@ -97,6 +97,7 @@ func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.
 // locate returns a request that is about another node.
 func (m *Mount) locate(r request, id uint64) request {
 	r.node, r.path, r.removed = m.nodes.resolve(id)
+	m.finishPush(r.node)
 	if r.rootNames = nil; r.node == m.nodes.root {
 		r.rootNames = m.rootNames
 	}

@@ -40,7 +40,8 @@ type node struct {
 	fetched bool
 	// placeholder is set once a listing has made the inode, and preloaded while that holds content that nobody has checked.
 	placeholder, preloaded bool
-	pushBytes              int // the size of a push that is planned
+	pushBytes              int  // the size of a push that is planned
+	pushing                bool // a sender may still have its push
 	// A directory is expected once a walk may come to it next, and prefetched once it has been fetched for that.
 	expected, prefetched bool
 	// A file's latest reads have been in order from readStart to readEnd.

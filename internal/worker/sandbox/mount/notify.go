@@ -26,14 +26,12 @@ func (c *connection) dropAttributes(n *node) {
 	_ = c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID(), Off: -1})
 }
 
-// storeContent fills the kernel's cache of a file from an offset, and raises its size to cover that.
-// No process may have the file open, so that it cannot block.
-func (c *connection) storeContent(n *node, offset int64, content, padding []byte) {
+// encodePush returns a notification that fills the kernel's cache of a file, and raises its size to cover that.
+// No process may have the file open when it is sent, so that it cannot block.
+func encodePush(n *node, content, padding []byte) parts {
 	size := len(content) + len(padding)
-	body := fuse.NotifyStoreOut{Nodeid: n.kernelID(), Offset: uint64(offset), Size: uint32(size)}
-	header := encodeMessage(fuse.NOTIFY_STORE_CACHE, body, size)
-	// It fails only if the kernel no longer knows the file.
-	_ = c.device.use(func(device int) { sendParts(device, [...][]byte{header, content, padding}) })
+	body := fuse.NotifyStoreOut{Nodeid: n.kernelID(), Size: uint32(size)}
+	return parts{encodeMessage(fuse.NOTIFY_STORE_CACHE, body, size), content, padding}
 }
 
 // notify sends a message that has no reply.

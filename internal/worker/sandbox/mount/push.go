@@ -47,6 +47,7 @@ func (t *tree) referenceUnseen(dir *node, entry fuse.DirEntry) *node {
 // planPush is called for a file that has been looked up. It pushes the content now or plans to, or neither.
 func (m *Mount) planPush(r request, info agent.Info) {
 	n := r.node
+	m.finishPush(n)
 	n.pushBytes = 0
 	if !n.seen && pushable(info) && !r.fs.IsServed(r.path) && (m.window.take() || n.preloaded) {
 		if n.pushBytes = int(info.Size); n.placeholder {
@@ -73,12 +74,18 @@ func padding(size int) []byte { return zeroPage[:-size&(len(zeroPage)-1)] }
 func (m *Mount) push(r request, padding []byte) {
 	size := r.node.pushBytes
 	r.node.pushBytes = 0
-	spare := spareBuffers.Get().(*buffers)
-	defer spareBuffers.Put(spare)
-	// On an error, or a change of size, the kernel just reads the file itself.
-	if count, err := r.fs.ReadAt(r.path, spare.reply[:size+1], 0); err != nil || count != size {
-		return
+	content, committed, err := r.fs.Committed(r.path, 0, size+1)
+	if err != nil || !committed || len(content[0]) != size {
+		return // the kernel reads the file itself
 	}
-	m.kernel.storeContent(r.node, 0, spare.reply[:size], padding)
-	r.node.preloaded = false
+	m.kernel.reply.push = encodePush(r.node, content[0], padding)
+	r.node.preloaded, r.node.pushing = false, true
+}
+
+// finishPush comes before any later request about a node is handled, since its reply may let a program open the file.
+func (m *Mount) finishPush(n *node) {
+	if n != nil && n.pushing {
+		n.pushing = false
+		m.kernel.senders.flush()
+	}
 }

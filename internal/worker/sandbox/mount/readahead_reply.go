@@ -41,7 +41,8 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 	}
 	if pushing {
 		next.preloaded = true
-		m.kernel.storeContent(next, 0, forecast.Content, padding(len(forecast.Content)))
+		push := encodePush(next, forecast.Content, padding(len(forecast.Content)))
+		_ = m.kernel.device.use(func(device int) { sendParts(device, push) }) // an ended connection needs none
 	}
 	reply := encodeMessage(0, m.entry(next, forecast.Info), 0)
 	m.kernel.shortcut = func(device int, request []byte) bool {

@@ -1,0 +1,32 @@
+package branch
+
+// Committed is ReadAt without the copy, for a file that holds only committed bytes. It reports whether the file does.
+// The length is at most 1 MiB. The bytes come in up to two parts, which are shared and never change.
+func (f FS) Committed(path string, offset int64, length int) (parts [2][]byte, only bool, err error) {
+	if f.IsServed(path) {
+		return parts, false, nil
+	}
+	b := f.Branch
+	only, err = query(b, f.Program, "read", path, func() (bool, error) {
+		found, err := b.findFile(path)
+		if err != nil || found.draft != nil || found.own.size > 0 {
+			return false, err
+		}
+		found.entry.contentRead = true
+		end := min(offset+int64(length), found.size())
+		at := min(offset, end)
+		for i := range parts {
+			// The worker caches a file in pages of this size, and a read across two would copy them.
+			size := min(end-at, copyStep-at%copyStep)
+			if parts[i] = nil; size > 0 {
+				parts[i], err = b.readOrigin(found.origin, at, int(size))
+			}
+			if err != nil {
+				return false, err
+			}
+			at += size
+		}
+		return true, nil
+	})
+	return parts, only, err
+}
