@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -50,18 +51,32 @@ type spill struct {
 	counted int64
 }
 
+func (s *spill) Reserve(size int64) error {
+	if size <= s.counted {
+		return nil
+	}
+	more := (size - s.counted + spillStep - 1) / spillStep * spillStep
+	_, free, err := disk.Measure(s.spills.fs, s.spills.dir)
+	if err != nil {
+		return err
+	}
+	if held := s.held.Add(more); held > spilledPerFree*int64(free) {
+		s.held.Add(-more)
+		return fmt.Errorf("this tenant's runs hold %d MiB of it, and %d MiB are left for others: %w", (held-more)>>20, free>>20, syscall.ENOSPC)
+	}
+	// Where a file system cannot set room aside, the free space that was just measured has to do.
+	err = syscall.Fallocate(int(s.Fd()), 0, s.counted, more)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		s.held.Add(-more)
+		return err
+	}
+	s.counted += more
+	return nil
+}
+
 func (s *spill) WriteAt(p []byte, offset int64) (int, error) {
-	if end := offset + int64(len(p)); end > s.counted {
-		more := (end - s.counted + spillStep - 1) / spillStep * spillStep
-		_, free, err := disk.Measure(s.spills.fs, s.spills.dir)
-		if err != nil {
-			return 0, err
-		}
-		if held := s.held.Add(more); held > spilledPerFree*int64(free) {
-			s.held.Add(-more)
-			return 0, fmt.Errorf("this tenant's runs hold %d MiB of it, and %d MiB are left for others: %w", (held-more)>>20, free>>20, syscall.ENOSPC)
-		}
-		s.counted += more
+	if err := s.Reserve(offset + int64(len(p))); err != nil {
+		return 0, err
 	}
 	return s.File.WriteAt(p, offset)
 }

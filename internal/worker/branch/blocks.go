@@ -81,6 +81,9 @@ func (s *space) readBlocks(blocks []block, p []byte, offset int64) error {
 // writeBlocks writes p into blocks that hold size bytes so far.
 func (s *space) writeBlocks(blocks []block, size int64, p []byte, offset int64) error {
 	return eachRun(blocks, p, offset, func(run []block, whole, part []byte, offset int64) (err error) {
+		if len(part) == len(whole) {
+			return s.writeRun(run, part)
+		}
 		last, end := len(run)-1, offset+int64(len(part))
 		clear(whole[last*blockSize:]) // the buffer has held other tenants' bytes
 		if offset%blockSize != 0 {

@@ -250,7 +250,14 @@ func (w *Workspace) Pass(d time.Duration) {
 func (w *Workspace) NewLock() sync.Locker { return new(sync.Mutex) }
 
 // NewSpill implements branch.World.
-func (w *Workspace) NewSpill() (branch.Spill, error) { return os.CreateTemp(w.t.TempDir(), "spill") }
+func (w *Workspace) NewSpill() (branch.Spill, error) {
+	file, err := os.CreateTemp(w.t.TempDir(), "spill")
+	return spill{file}, err
+}
+
+type spill struct{ *os.File }
+
+func (spill) Reserve(int64) error { return nil }
 
 // Failed implements branch.World.
 func (w *Workspace) Failed(cause error) {

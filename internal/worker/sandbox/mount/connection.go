@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"encoding/binary"
 	"math"
 	"runtime"
 	"sync"
@@ -186,7 +187,7 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 	size, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{b.reply[:]})
 	answer := c.reply
 	c.reply = reply{}
-	if c.batches.take(request) {
+	if c.batches.take(request) || answer.sent {
 		return
 	}
 	if !status.Ok() {
@@ -201,6 +202,14 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 		c.afterReply = nil
 		after()
 	}
+}
+
+// replyEarly answers the request in progress at once. Whatever its handler returns is then dropped.
+func (c *connection) replyEarly(request uint64, body any) {
+	message := encodeMessage(0, body, 0)
+	binary.NativeEndian.PutUint64(unique(message), request)
+	_ = c.device.use(func(device int) { sendParts(device, parts{message}) }) // an ended connection needs no answer
+	c.reply.sent = true
 }
 
 // close ends the connection.

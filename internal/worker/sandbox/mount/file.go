@@ -90,6 +90,11 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 		if mapped {
 			return writeBack(r, file, data, offset)
 		}
+		if _, plain := file.(named); plain {
+			// The program prepares its next write while this one goes to the disk.
+			accept := func() { m.kernel.replyEarly(in.Unique, fuse.WriteOut{Size: uint32(len(data))}) }
+			return r.fs.WriteBehind(r.path, data, offset, accept)
+		}
 		return file.WriteAt(data, offset)
 	})
 }

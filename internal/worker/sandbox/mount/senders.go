@@ -25,6 +25,8 @@ type reply struct {
 	push parts
 	// message's first part is what go-fuse encoded. No other changes before it is sent.
 	message parts
+	// sent is set if the handler has replied by itself.
+	sent bool
 }
 
 func (r *reply) send(device int) {
