@@ -30,3 +30,15 @@ func (f FS) Committed(path string, offset int64, length int) (parts [2][]byte, o
 	})
 	return parts, only, err
 }
+
+// CommittedDigest returns the SHA-256 of a file that has been looked up. It is empty unless the branch has left the
+// file unchanged, and the stores know that hash. It records nothing.
+func (f FS) CommittedDigest(path string) string {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	e := f.Branch.paths[path]
+	if e == nil || e.changed || !e.wasFile() || e.base.Edits > 0 {
+		return ""
+	}
+	return string(e.base.Body.GetSha256())
+}

@@ -71,6 +71,7 @@ func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut
 	return m.dispatch(&in.InHeader, func(r request) error {
 		size, resized := in.GetSize()
 		if resized {
+			m.noteChange(r.node)
 			file, err := m.content(r)
 			if err == nil {
 				err = file.Truncate(int64(size))

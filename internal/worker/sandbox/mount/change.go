@@ -25,7 +25,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	queued := 0
 	for _, path := range paths {
 		if dir, name := m.nodes.placeOfFile(path); dir != nil {
-			m.kernel.dropEntry(dir, name)
+			m.dropName(dir, name)
 			queued = mostWrites
 		}
 	}

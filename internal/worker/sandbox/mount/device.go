@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -45,7 +46,7 @@ type Options struct {
 //
 // The kernel keeps names, attributes, pages and locks by inode, and knows an inode by its node id. Each branch's ids,
 // but for its root's, are of a new generation, and Sweep empties the root. So nothing that is left of one branch can be
-// found from the next.
+// found from the next, but for the committed content in the inodeCache.
 type Device struct {
 	// RawFileSystem and serving are the same Mount, which is vacant between commands. The connection's lock guards them.
 	fuse.RawFileSystem
@@ -55,6 +56,9 @@ type Device struct {
 	kernel     *connection
 	top        *os.File
 	generation uint64
+	// aliases is what the top folder's next listing holds.
+	aliases atomic.Pointer[[]alias]
+	cache   inodeCache
 	// last is the Mount that was served last.
 	last *Mount
 	// exact is set if the kernel's invalidation of names works. From Linux 6.19 until commit 6e1b235627bb, which 7.1's
@@ -123,7 +127,12 @@ func (d *Device) Serve(b *branch.Branch) *Mount {
 	return m
 }
 
-func (d *Device) vacate() { d.kernel.between(func() { d.use(d.vacant) }) }
+func (d *Device) vacate() {
+	d.kernel.between(func() {
+		d.serving.handOver()
+		d.use(d.vacant)
+	})
+}
 
 // KeepTop takes over a descriptor of the top folder, and tries the kernel's invalidation there. It must be called before Serve.
 func (d *Device) KeepTop(folder int) {

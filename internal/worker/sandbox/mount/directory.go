@@ -38,13 +38,11 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 	})
 }
 
-// Forget hears that the kernel has dropped a node.
-func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
-
 func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) *node {
-	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
+	path := keys.Child(dir.path, name)
+	n := m.reference(dir.node, name, path, info)
 	*out = m.entry(n, info)
-	r := request{fs: dir.fs, node: n, path: keys.Child(dir.path, name)}
+	r := request{fs: dir.fs, node: n, path: path}
 	if m.planPush(r, info); n.pushBytes > 0 {
 		out.AttrValid = 0
 	}

@@ -57,6 +57,7 @@ func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Re
 		}
 		m.window.sawRead()
 		m.reads.Add(1)
+		defer m.checkUnchanged(r)
 		if !r.removed {
 			content, committed, err := r.fs.Committed(r.path, int64(in.Offset), int(in.Size))
 			if committed {
@@ -82,6 +83,7 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 		m.mappedWrites.Add(1)
 	}
 	return uint32(len(data)), m.dispatch(&in.InHeader, func(r request) error {
+		m.noteChange(r.node)
 		file, err := m.content(r)
 		if err != nil {
 			return err
@@ -125,6 +127,7 @@ func (m *Mount) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 		}
 		info, err := file.Stat()
 		if end := int64(in.Offset + in.Length); err == nil && in.Mode == 0 && end > info.Size {
+			m.noteChange(r.node)
 			return file.Truncate(end)
 		}
 		return err

@@ -35,12 +35,20 @@ func (m *Mount) invalidateListing(dir *node) {
 	m.kernel.dropContent(dir)
 }
 
+// dropName makes the kernel forget a name, and its inode unless a program is using that.
+func (m *Mount) dropName(dir *node, name string) {
+	m.kernel.dropEntry(dir, name)
+	if n := m.nodes.referenced(dir, name); n != nil {
+		m.kernel.dropHolder(n)
+	}
+}
+
 // invalidateName drops one name, unless it was a directory and still is. It then returns that directory,
 // since dropping it would break getcwd for the processes inside.
 func (m *Mount) invalidateName(dir *node, name, path string, paused bool) *node {
 	n := m.nodes.referenced(dir, name)
 	if n == nil || n.kind != agent.ModeDir {
-		m.kernel.dropEntry(dir, name)
+		m.dropName(dir, name)
 		if paused {
 			m.kernel.catchUp() // to hear whether the kernel has let it go
 		}

@@ -44,7 +44,9 @@ type Mount struct {
 	peekStuck   bool
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
-	alias    atomic.Pointer[alias]
+	// large has the files that the inode cache may take, and handover is what it took.
+	large    []*node
+	handover handover
 	// These count requests.
 	reads, mappedWrites atomic.Int64
 	// asked is set by the first request. Until then the kernel has nothing of the branch. The connection's lock guards

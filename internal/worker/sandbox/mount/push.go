@@ -24,7 +24,7 @@ import (
 // Its size is that of the largest push. A push past the end would grow the file, and the kernel would
 // then take the lookup's attributes for stale and ask again.
 func (m *Mount) offerPlaceholder(dir *node, entry fuse.DirEntry, out *fuse.EntryOut) {
-	if entry.Mode != agent.ModeFile || !m.window.reading() {
+	if entry.Mode != agent.ModeFile || !m.window.reading() || m.device.cache.hasName(entry.Name) {
 		return
 	}
 	if n := m.nodes.referenceUnseen(dir, entry); n != nil {

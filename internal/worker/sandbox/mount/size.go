@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,23 +25,38 @@ const aliasName = "resized"
 
 // resize drops the content of a file that is in use, and tells the kernel its size. Programs must be paused.
 func (m *Mount) resize(dir *node, name string, n *node, path string) {
+	n.changed.Store(true)
 	m.kernel.dropContent(n)
 	info, err := m.fs.Restat(path)
 	if err != nil || info.Mode&agent.ModeType != n.kind {
 		m.nodes.remove(dir, name, nil) // or its descriptors would lead to the next file at that path
 		return
 	}
-	m.alias.Store(&alias{n, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, info)}})
-	if err := m.device.listTop(); err != nil || m.alias.Swap(nil) != nil {
-		m.fs.Fail(fmt.Errorf("tell the kernel the size of %q: %w", path, cmp.Or(err, error(syscall.EIO))))
+	m.nodes.referenceAgain(n)
+	resized := alias{aliasName, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, info)}}
+	if err := m.device.listInTop([]alias{resized}); err != nil {
+		m.fs.Fail(fmt.Errorf("tell the kernel the size of %q: %w", path, err))
 	}
 	m.kernel.dropEntry(top, aliasName)
 }
 
-// alias is what the top folder's next listing holds.
+// An alias is a name for a file in the top folder.
 type alias struct {
-	node  *node
+	name  string
 	entry fuse.EntryOut
+}
+
+// listInTop gives the kernel some aliases. Each is a reference to its inode, which the caller must have counted.
+func (d *Device) listInTop(aliases []alias) error {
+	const perPage = 16
+	for some := range slices.Chunk(aliases, perPage) {
+		d.aliases.Store(&some)
+		err := d.listTop()
+		if unasked := d.aliases.Swap(nil); err != nil || unasked != nil {
+			return cmp.Or(err, error(syscall.EIO))
+		}
+	}
+	return nil
 }
 
 // listTop reads only the start, because the kernel would cache a whole listing.
@@ -65,9 +81,11 @@ func (d *Device) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.
 	if in.NodeId != top.id {
 		return d.serving.ReadDirPlus(cancel, in, out)
 	}
-	if a := d.serving.alias.Swap(nil); a != nil {
-		d.serving.nodes.referenceAgain(a.node)
-		*out.AddDirLookupEntry(fuse.DirEntry{Name: aliasName, Mode: a.node.kind, Ino: a.node.id, Off: 1}) = a.entry
+	if aliases := d.aliases.Swap(nil); aliases != nil {
+		for i, a := range *aliases {
+			name := fuse.DirEntry{Name: a.name, Mode: a.entry.Mode, Ino: a.entry.Ino, Off: uint64(i + 1)}
+			*out.AddDirLookupEntry(name) = a.entry
+		}
 	}
 	return fuse.OK
 }

@@ -27,6 +27,9 @@ func (d *Device) Sweep() error {
 	}
 	start := time.Now()
 	defer func() { d.options.Charge(time.Since(start)) }()
+	if err := d.holdCached(m.handover); err != nil {
+		return err
+	}
 	for name, n := range m.nodes.root.children {
 		if n.placeholder {
 			m.rootNames.add(name)
