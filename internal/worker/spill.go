@@ -51,6 +51,8 @@ type spill struct {
 	counted int64
 }
 
+var _ branch.Reserver = (*spill)(nil)
+
 func (s *spill) Reserve(size int64) error {
 	if size <= s.counted {
 		return nil

@@ -107,8 +107,8 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 	return kills > 0 || s.Evicted(), err
 }
 
-// HoldsMemory reports whether over a sixteenth of the group's limit is in use. That can be so with no program
-// left, since the kernel frees shared memory segments later, and kills a process rather than wait for that.
+// HoldsMemory reports whether over a sixteenth of the group's limit is in use, apart from cached files. That can be so
+// with no program left, since the kernel frees shared memory segments later, and kills a process rather than wait.
 // cpu is what the group has used since the last call. Nothing is read until that adds up to enough to fill so much.
 func (s *Sandbox) HoldsMemory(cpu time.Duration) bool {
 	const margin = 4
@@ -118,7 +118,7 @@ func (s *Sandbox) HoldsMemory(cpu time.Duration) bool {
 	}
 	s.cpuSinceRead = 0
 	used, err := s.peekNumber(memory, s.tenant.tree.version.memoryUsed, "")
-	return err != nil || used > s.memoryBytes/16
+	return err != nil || used > s.memoryBytes/16 && uint64(s.HeldBytes()) > s.memoryBytes/16
 }
 
 // HeldBytes returns the group's memory, less its caches. Telling those apart costs more, so a small group's are included.

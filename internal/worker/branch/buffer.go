@@ -18,13 +18,11 @@ const (
 	draftMemory  = 256 << 20 // what typed edits and diffs may hold, since they cannot spill
 )
 
-// Spill is a temporary file.
+// Spill is a temporary file. *os.File implements it.
 type Spill interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Reserve sets room aside, so that no write of the first size bytes lacks it.
-	Reserve(size int64) error
 }
 
 // space holds the bytes that a branch has written: small files in memory, the rest in blocks of one spill file.

@@ -2,6 +2,7 @@ package branchtest
 
 import (
 	"context"
+	"crypto/sha256"
 	"maps"
 	"math/big"
 	"os"
@@ -30,9 +31,11 @@ func (s *state) clone() *state {
 }
 
 func (s *state) put(path string, mode uint32, mtimeNs int64, content []byte, version uint64) {
+	sum := sha256.Sum256(content)
 	s.files[path] = &pb.Entry{
 		Kind: pb.Entry_FILE, Version: version, BaseVersion: version, Mode: mode, MtimeNs: mtimeNs,
 		Size: uint64(len(content)), Content: content, HasContent: len(content) < 1<<10,
+		Body: &pb.Body{Sha256: sum[:], Size: uint64(len(content))},
 	}
 }
 

@@ -32,6 +32,9 @@ func (m *Mount) guessTarget(thread uint32, path string) string {
 	}
 }
 
+// hasExtension reports whether a name is probably a file's, so that a guess would find nothing below it.
+func hasExtension(name string) bool { return strings.LastIndexByte(name, '.') > 0 }
+
 // continuation finds where an argument, which may be relative to any directory, passes through a path.
 // It returns that path with the rest of the argument, unless there is no rest.
 func continuation(path, argument string) string {

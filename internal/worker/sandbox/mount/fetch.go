@@ -42,7 +42,7 @@ func (m *Mount) awaitEntry(r request, thread uint32, name, path string) error {
 		return nil
 	}
 	needs := m.kernel.batches.postpone(m)
-	if !m.nodes.isListedFile(r.node, name) {
+	if !m.nodes.isListedFile(r.node, name) && !hasExtension(name) {
 		if target := m.guessTarget(thread, path); target != "" {
 			needs.descents = append(needs.descents, descent{path, target})
 			return errPostponed
