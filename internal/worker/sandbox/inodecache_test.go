@@ -97,8 +97,8 @@ func TestALargeFileKeepsItsPagesAndIsRecordedAgain(t *testing.T) {
 			readsOf("ls d", "big")
 		}
 	}
-	other := newLargeFile(t, "b", size)
-	expect(t, runner, other.command(t, sumBig), other.sum)
+	w = newLargeFile(t, "b", size)
+	readsOf(sumBig, w.sum)
 }
 
 func TestNoChangeToALargeFilePassesToTheNextCommand(t *testing.T) {
