@@ -45,7 +45,7 @@ Demand is now at least the tenant's runnable threads, averaged over rounds. The 
 | demand by threads, and overruns repaid | 74% | 74% | 74% |
 | **demand by threads** | 76% | 77% | 74% |
 
-Each is one run of 10 to 20 s, on eight quiet cores. Repaying gained nothing, so it was removed.
+Each is one run of 10 to 20 s, on eight quiet cores. Repaying gained nothing, so it was removed. Commit f414a4e5 has it.
 
 Version 1 refuses a quota above its parent's, so such a tenant gets none. It also refuses to lower the parent's below a tenant's.
 Where it counts usage in another hierarchy, the worker's own CPU stands for all that is not the tenants'.
