@@ -21,7 +21,7 @@ FUSE is the one way to give such a worker both. A second file system to maintain
 
 ## Making it cheap
 
-- The worker writes the file system itself: eight blocks or so, in 0.3 ms. It needs no `mkfs.ext4`, and a test has `e2fsck` judge the result.
+- The worker writes the file system itself: about ten blocks, in 0.3 ms. It needs no `mkfs.ext4`, and a test has `e2fsck` judge the result.
   The first version kept the size exact by reserving blocks for root. The kernel took that, and `e2fsck` did not.
 - A volume passes from a sandbox that ends to the next that is made, so only a worker's peak pays for new ones.
 - While a sandbox has a volume, the worker keeps no mount of it. An unmount takes 5 ms, and a killed worker would have made one after another before it let go of its ports.
@@ -58,3 +58,4 @@ A sandbox that may have sent a descriptor cannot pass its volume on, so replacin
 Starting 200 sleeping runs on a new worker took 2.0 s, against 1.5 s. Copying Go's source tree into a volume took 0.75 to 0.83 s of CPU, against 0.64 to 0.67 s on the disk itself.
 Writing 500 MB took no more. Each of these is from one or two runs.
 A worker that was killed with those 200 runs was gone in 48 ms, and its volumes in 191 ms.
+Writing the two folders into the image, in place of `mkdir`, then took 5 to 20% off the CPU of the table's last row, on busy cores.

@@ -4,11 +4,15 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"os"
+	"path"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
-// This file writes an empty ext4 file system, as Documentation/filesystems/ext4 in Linux's source describes it.
+// This file writes an ext4 file system, as Documentation/filesystems/ext4 in Linux's source describes it.
 // It has no journal and no backup of its superblock, and the kernel initializes most groups on their first use.
 // So only a few blocks are written, whatever the size. A worker's machine need not have mkfs.ext4.
 
@@ -22,6 +26,9 @@ const (
 	// The format sets aside the first inodes, among which is the root folder's.
 	rootInode, reservedInodes = 2, 10
 )
+
+// folders counts the root and those in it. Each takes one block.
+var folders = 1 + int64(len(confine.VolumeFolders))
 
 var little = binary.LittleEndian
 
@@ -40,7 +47,7 @@ func newLayout(bytes int64) layout {
 	for missing := max(l.usable, 1); missing > 0; missing = -l.surplus() {
 		l.blocks += missing
 		l.groups = divideUp(l.blocks, blocksPerGroup)
-		l.inodesPerGroup = divideUp(l.usable+reservedInodes, l.groups*inodesPerBlock) * inodesPerBlock
+		l.inodesPerGroup = divideUp(l.usable+reservedInodes+folders, l.groups*inodesPerBlock) * inodesPerBlock
 		tables, _ := l.used(l.groups - 1)
 		l.blocks = max(l.blocks, (l.groups-1)*blocksPerGroup+tables+1)
 	}
@@ -76,17 +83,17 @@ func (l *layout) blockBitmap(group int64) int64 {
 func (l *layout) inodeBitmap(group int64) int64 { return l.blockBitmap(group) + 1 }
 func (l *layout) inodeTable(group int64) int64  { return l.blockBitmap(group) + 2 }
 
-// used returns how many blocks and inodes are taken at a group's start. The first group's last block lists the root.
+// used returns how many blocks and inodes are taken at a group's start. In the first group, folders come last.
 func (l *layout) used(group int64) (blocks, inodes int64) {
 	blocks = l.inodeTable(group) + l.inodesPerGroup/inodesPerBlock - group*blocksPerGroup
 	if group == 0 {
-		return blocks + 1, reservedInodes
+		return blocks + folders, reservedInodes + folders - 1
 	}
 	return blocks, 0
 }
 
 // format makes an empty file into a file system in which users other than root have some bytes of room,
-// and about one inode for each block.
+// and about one inode for each block. It holds confine.VolumeFolders, empty. The kernel would take 2 ms to make those.
 func format(image *os.File, bytes int64) error {
 	l := newLayout(bytes)
 	if err := image.Truncate(l.blocks * blockBytes); err != nil {
@@ -98,14 +105,13 @@ func format(image *os.File, bytes int64) error {
 		l.putDescriptor(head[blockBytes+group*descriptorBytes:], group)
 	}
 	usedBlocks, usedInodes := l.used(0)
-	rootBlock := usedBlocks - 1
-	table := make([]byte, blockBytes)
-	putRootInode(table[(rootInode-1)*inodeBytes:], rootBlock)
+	rootBlock := usedBlocks - folders
+	table, listings := makeFolders(rootBlock)
 	contents := map[int64][]byte{
 		0:                head,
 		l.inodeBitmap(0): bitmap(usedInodes, l.inodesPerGroup),
 		l.inodeTable(0):  table,
-		rootBlock:        rootListing(),
+		rootBlock:        listings,
 	}
 	for _, group := range []int64{0, l.groups - 1} {
 		used, _ := l.used(group)
@@ -140,11 +146,12 @@ func (l *layout) putSuperblock(s []byte) {
 		sparseSuper, largeFile, hugeFile, gdtCsum, dirNlink, extraIsize = 0x1, 0x2, 0x8, 0x10, 0x20, 0x40
 	)
 	inodes := l.groups * l.inodesPerGroup
+	_, usedInodes := l.used(0)
 	put32(s[0x00:], inodes)                // s_inodes_count
 	put32(s[0x04:], l.blocks)              // s_blocks_count_lo
 	put32(s[0x08:], l.surplus())           // s_r_blocks_count_lo
 	put32(s[0x0c:], l.free())              // s_free_blocks_count_lo
-	put32(s[0x10:], inodes-reservedInodes) // s_free_inodes_count
+	put32(s[0x10:], inodes-usedInodes)     // s_free_inodes_count
 	put32(s[0x18:], 2)                     // s_log_block_size
 	put32(s[0x1c:], 2)                     // s_log_cluster_size
 	put32(s[0x20:], blocksPerGroup)        // s_blocks_per_group
@@ -181,7 +188,7 @@ func (l *layout) putDescriptor(d []byte, group int64) {
 	put32(d[0x08:], l.inodeTable(group))
 	put16(d[0x0c:], l.blocksIn(group)-blocks) // bg_free_blocks_count_lo
 	put16(d[0x0e:], l.inodesPerGroup-inodes)  // bg_free_inodes_count_lo
-	put16(d[0x10:], min(inodes, 1))           // bg_used_dirs_count_lo
+	put16(d[0x10:], min(inodes, folders))     // bg_used_dirs_count_lo
 	put16(d[0x12:], flags)                    // bg_flags
 	put16(d[0x1c:], l.inodesPerGroup-inodes)  // bg_itable_unused_lo
 	little.PutUint16(d[0x1e:], crc16(l.uuid[:], little.AppendUint32(nil, uint32(group)), d[:0x1e]))
@@ -201,24 +208,56 @@ func crc16(parts ...[]byte) uint16 {
 	return sum
 }
 
-func putRootInode(inode []byte, block int64) {
-	put16(inode[0x00:], unix.S_IFDIR|0o755) // i_mode
-	put32(inode[0x04:], blockBytes)         // i_size_lo
-	put16(inode[0x1a:], 2)                  // i_links_count
-	put32(inode[0x1c:], blockBytes/512)     // i_blocks_lo
-	put32(inode[0x28:], block)              // i_block
+// An entry names a folder.
+type entry struct {
+	name  string
+	inode int64
 }
 
-func rootListing() []byte {
-	const firstBytes, folderType = 12, 2
-	put := func(entry []byte, name string) {
-		put32(entry, rootInode)
-		put16(entry[4:], int64(len(entry)))
-		entry[6], entry[7] = byte(len(name)), folderType
-		copy(entry[8:], name)
+// makeFolders returns the first block of inodes, and the folders' own blocks, which begin at rootBlock.
+func makeFolders(rootBlock int64) (table, listings []byte) {
+	table = make([]byte, blockBytes)
+	root := []entry{{".", rootInode}, {"..", rootInode}}
+	for i, name := range confine.VolumeFolders {
+		inode := reservedInodes + 1 + int64(i)
+		root = append(root, entry{path.Base(name), inode})
+		putFolderInode(table[(inode-1)*inodeBytes:], confine.NobodyID, 2, rootBlock+1+int64(i))
+		listings = append(listings, listing(entry{".", inode}, entry{"..", rootInode})...)
 	}
-	listing := make([]byte, blockBytes)
-	put(listing[:firstBytes], ".")
-	put(listing[firstBytes:], "..")
-	return listing
+	putFolderInode(table[(rootInode-1)*inodeBytes:], 0, int64(len(root)), rootBlock)
+	return table, append(listing(root...), listings...)
+}
+
+func putFolderInode(inode []byte, owner, links, block int64) {
+	now := time.Now().Unix()
+	put16(inode[0x00:], unix.S_IFDIR|0o700) // i_mode
+	put16(inode[0x02:], owner)              // i_uid
+	put32(inode[0x04:], blockBytes)         // i_size_lo
+	put32(inode[0x08:], now)                // i_atime
+	put32(inode[0x0c:], now)                // i_ctime
+	put32(inode[0x10:], now)                // i_mtime
+	put16(inode[0x18:], owner)              // i_gid
+	put16(inode[0x1a:], links)              // i_links_count
+	put32(inode[0x1c:], blockBytes/512)     // i_blocks_lo
+	put32(inode[0x28:], block)              // i_block
+	put16(inode[0x80:], 32)                 // i_extra_isize, which has room for nanoseconds
+}
+
+// listing returns a folder's block. The last entry takes all that is left of it.
+func listing(entries ...entry) []byte {
+	const headerBytes, folderType = 8, 2
+	block := make([]byte, blockBytes)
+	rest := block
+	for i, e := range entries {
+		size := headerBytes + divideUp(int64(len(e.name)), 4)*4
+		if i == len(entries)-1 {
+			size = int64(len(rest))
+		}
+		put32(rest, e.inode)
+		put16(rest[4:], size)
+		rest[6], rest[7] = byte(len(e.name)), folderType
+		copy(rest[headerBytes:], e.name)
+		rest = rest[size:]
+	}
+	return block
 }

@@ -51,7 +51,7 @@ func (v *Volume) create(loops *loops) error {
 	if err := os.Remove(v.image.Name()); err != nil {
 		return err
 	}
-	if err := format(v.image, v.size+blockBytes*int64(len(confine.VolumeFolders))); err != nil {
+	if err := format(v.image, v.size); err != nil {
 		return err
 	}
 	device, err := loops.attach(v.image)
@@ -63,13 +63,8 @@ func (v *Volume) create(loops *loops) error {
 	if err := v.mountDevice(); err != nil {
 		return err
 	}
-	for _, name := range confine.VolumeFolders {
-		if err := buildcache.MakeForAgents(pathOf(v.mount) + name); err != nil {
-			return err
-		}
-		if v.freshFolder, err = attributesOf(pathOf(v.mount) + name); err != nil {
-			return err
-		}
+	if v.freshFolder, err = attributesOf(pathOf(v.mount) + confine.VolumeFolders[0]); err != nil {
+		return err
 	}
 	return unix.Fstatfs(int(v.mount.Fd()), &v.fresh)
 }
