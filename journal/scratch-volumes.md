@@ -31,10 +31,11 @@ FUSE is the one way to give such a worker both. A second file system to maintain
 
 Images are sparse, since 1,024 sandboxes cannot each reserve 8 GiB. So a tenant's share of the disk is still checked four times a second.
 That is now two system calls for each live run, whose answers include nameless files and those that are not yet written back.
+With many sleeping runs those calls were 11% of a worker's CPU. So a volume that was last found empty is counted only every 10 s, unless the disk is low or losing room.
 
 If the disk fills all the same, writing back fails, and the program may later read zeros without an error. ext4 counts such failures.
 The worker reads that count at each check and at the end of a command that changed the folders, and kills the run.
-An agent that submits through its socket within a quarter of a second of the failure is not caught.
+An agent that submits through its socket between the failure and the next check is not caught.
 
 `/cache` is still a plain folder, since it must survive a crash. Deleted files there are bounded as before.
 
