@@ -21,6 +21,8 @@ const (
 	// One run in failingRuns exits 3, and one in dependentRuns waits for an earlier one.
 	failingRuns, dependentRuns  = 40, 3
 	pulseInterval, pulseTimeout = 50 * time.Millisecond, 10 * time.Second
+	// Single runs have a tenant of their own, whose quota of live runs keeps some waiting when each fault strikes.
+	singlesTenant, liveSingles, unendedSingles = "singles", 2, 10
 )
 
 // A CampaignReport is the result of a trial whose load was queued.
@@ -69,6 +71,9 @@ func RunCampaign(ctx context.Context, options Options) (report *CampaignReport, 
 			random: rand.New(rand.NewPCG(uint64(options.Seed), 0)),
 		}
 		report = &CampaignReport{Seed: options.Seed, Faults: []*Fault{}, Ends: map[string]int{}, Violations: []string{}}
+		if _, err := t.client.SetTenant(ctx, &api.Tenant{Name: singlesTenant, MaxLiveRuns: liveSingles}); err != nil {
+			return err
+		}
 		if err := load.offer(ctx, together(faults, options.Overlap), report); err != nil {
 			return err
 		}
@@ -142,7 +147,12 @@ func (l *queuedLoad) topUp() {
 }
 
 func (l *queuedLoad) queueSingle() {
-	spec := &api.RunSpec{Id: fmt.Sprint("single-", len(l.singles)), Command: countingCommand(0, 0)}
+	if oldest := len(l.singles) - unendedSingles; oldest >= 0 {
+		ctx, cancel := context.WithTimeout(l.ctx, pulseTimeout)
+		defer cancel()
+		_, _ = l.client.GetRun(ctx, l.singles[oldest], true) // the judge asks again
+	}
+	spec := &api.RunSpec{Id: fmt.Sprint("single-", len(l.singles)), Tenant: singlesTenant, Command: countingCommand(0.2, 0)}
 	l.singles = append(l.singles, spec.Id)
 	_ = l.surely(func() error {
 		_, err := l.client.Queue(l.ctx, spec)
