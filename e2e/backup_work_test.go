@@ -88,3 +88,22 @@ func TestSnapshotsOutliveARestore(t *testing.T) {
 	c.prints("new\n", "cat", "seen2")
 	c.ok("verify")
 }
+
+func TestAQueuedRunStaysInItsFamilyAcrossARestore(t *testing.T) {
+	c := up(t)
+	snapshots := map[string]string{}
+	for _, id := range []string{"early", "late"} {
+		const script = "branchyard counter add n 1; branchyard snapshot; branchyard message receive $BRANCHYARD_RUN --wait 10m"
+		c.ok("campaign", "start", "long", campaignFile(t, shellLine(id, script)))
+		c.awaitOutput(id, "snap-")
+		snapshots[id] = strings.TrimSpace(c.ok("logs", id))
+	}
+	c.sh("true", "--from", snapshots["early"])
+
+	c, _ = c.restored()
+	c.sh("true", "--from", snapshots["late"])
+	c.ok("message", "send", "early", "go")
+	c.ok("message", "send", "late", "go")
+	counts(t, c.campaign("wait", "long"), 0, 0, 0, 2, 0)
+	c.prints("2\n", "counter", "get", "n")
+}

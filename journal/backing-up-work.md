@@ -39,4 +39,13 @@ The restore then points each read at the restored file. That found [a bug](bugs/
 Snapshots have no index. Walking the history for them would take as long as `verify`, so a store lists its receipts by prefix.
 A family that has landed is skipped after one lookup. That is most of them.
 
+A queued run that was live starts again from nothing in the new cluster, while its snapshots are there too. In the first version both could land, since a family's name was random.
+The name now follows from the id of the run that founds it. So the run rejoins its family with its first snapshot, and a backup can tell that another member has landed.
+
 The gateway is handed the code that moves a branch. Calling a worker would have kept the roles further apart, but a backup would then need a worker with room.
+
+## Measured
+
+Ten processes shared three busy cores. The cluster had a million queued runs, a campaign of 3,000 under way, and 207 snapshots, one of 100 MB.
+`backup` took 6.6 s, with a gateway killed in the middle, and `restore` 5.9 s. A backup of the restored cluster, taken while it loaded its queues, took 14 s.
+After a second restore each of the 3,000 had landed once. One snapshot was left out: it had moved a directory to which another run had added a file.

@@ -48,6 +48,20 @@ Statements covered by seeds 0 to 71 before, and by seeds 0 to 299 after. The par
 
 Two failures were the judge's. A queued run may be killed before its predecessor fails. A run from a snapshot may land without leaving the snapshot's version, if its reads still hold.
 
+## Mistakes planted for `chaos --campaign`
+
+Four were made in the real code, one at a time, and each build had two gateways killed (`--seed 77 --only kill:gateway --faults 2`).
+
+| mistake | violations |
+| --- | --- |
+| a commit does not read its family's marker | 6 |
+| runs do not wait for their predecessors | 29 |
+| a snapshot loses its increments | 7 |
+| a new scheduler forgets the single runs | **0** |
+
+Single runs had gone to a worker before any fault could strike. They now have a tenant with room for two live runs, so eight or so always wait. That caught the last one.
+A test gives the judge twelve wrong records, and needs no cluster.
+
 ## The models stay apart
 
 The load model and the share model were not folded in. They are useful because they skip what the simulation is for: disks, replicas, messages and branches.

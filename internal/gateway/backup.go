@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,6 +19,9 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
+
+// snapshotTimeout is how long a backup waits for the stores to give the next snapshot.
+const snapshotTimeout = 2 * time.Minute
 
 // A SnapshotConverter knows what a run's snapshot holds, which a gateway does not.
 type SnapshotConverter interface {
@@ -76,7 +80,13 @@ func (g *gateway) BackUpSnapshots(
 		return err
 	}
 	defer release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(snapshotTimeout, cancel)
+	defer timer.Stop()
 	send := func(whole *api.SnapshotPart) error {
+		timer.Stop()
+		defer timer.Reset(snapshotTimeout)
 		for data := range slices.Chunk(whole.Data, batchBytes) {
 			if err := stream.Send(&api.SnapshotPart{Data: data}); err != nil {
 				return err

@@ -13,7 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/store/replica"
-	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -207,7 +207,7 @@ func (b Bug) tamper(node string, request *pb.Request, a *auditor, sequence func(
 		request = request.CloneVT()
 		commit := request.GetSubmit().Commit
 		for _, m := range commit.Mutations {
-			if strings.HasPrefix(m.Key, builtin.FamilyMarker("")) {
+			if strings.HasPrefix(m.Key, access.FamilyMarker("")) {
 				commit.Reads = slices.DeleteFunc(commit.Reads, func(key keys.Key) bool { return key == keys.Context(m.Key) })
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -81,16 +82,44 @@ func (s *Service) noteEnded(ctx context.Context, tenant string, c *schedule.Camp
 		if err != nil {
 			return err
 		}
+		var started []string
 		for _, f := range found {
 			// Its predecessor may have ended just after it was asked about. The next scheduler works that out again.
 			derived := f.Receipt.GetReason() == api.ReasonPredecessorFailed
-			if f.Owner == tenant && f.Receipt != nil && f.Head <= version && !derived {
-				run, _ := c.Find(f.ID)
+			switch run, _ := c.Find(f.ID); {
+			case f.Owner != tenant || derived:
+			case f.Receipt != nil && f.Head <= version:
 				c.Ended(run, f.Receipt)
+			default:
+				started = append(started, f.ID)
 			}
+		}
+		if err := s.noteLandedByOthers(ctx, tenant, c, version, started); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// noteLandedByOthers ends those of some runs whose work had landed at a version, through one of their snapshots.
+func (s *Service) noteLandedByOthers(
+	ctx context.Context, tenant string, c *schedule.Campaign, version uint64, ids []string,
+) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	markers := make([]string, len(ids))
+	for i, id := range ids {
+		markers[i] = access.FamilyMarker(access.FamilyFoundedBy(id))
+	}
+	entries, err := s.cluster.Get(ctx, tenant, version, markers...)
+	for i, entry := range entries {
+		if entry.Kind == pb.Entry_VALUE {
+			run, _ := c.Find(ids[i])
+			c.Ended(run, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonAlreadyDone})
+		}
+	}
+	return err
 }
 
 // Restore stores some of a backup's values. It may be repeated, however late.

@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -52,7 +53,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		return err
 	}
 	if kept.Family != "" {
-		if err := j.claim(FamilyMarker(kept.Family), landedFamily); err != nil {
+		if err := j.claim(access.FamilyMarker(kept.Family), landedFamily); err != nil {
 			return err
 		}
 	}

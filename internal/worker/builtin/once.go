@@ -22,9 +22,6 @@ func appliedMarker(end *pb.End) string {
 	return fmt.Sprintf("%sapplied/%d", access.MarkerPrefix, end.Serial)
 }
 
-// FamilyMarker is set by the one commit of the runs that share a snapshot.
-func FamilyMarker(family string) string { return access.MarkerPrefix + "landed/" + family }
-
 const landedFamily = "landed the work of this snapshot"
 
 // FamilyLanded is the error of a run that finds its family's marker set by another.

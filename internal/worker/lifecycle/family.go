@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -21,7 +22,7 @@ import (
 const SnapshotPrefix = "snap-"
 
 // MarkerOf returns the context key that is set once a snapshot's family has landed.
-func MarkerOf(snapshot string) string { return builtin.FamilyMarker(familyOf(snapshot)) }
+func MarkerOf(snapshot string) string { return access.FamilyMarker(familyOf(snapshot)) }
 
 // A family is a run's name for its own, once it has one. It is safe for concurrent use.
 type family struct {
@@ -43,7 +44,7 @@ func (f *family) join(name string) {
 
 // withoutMarker leaves the family's marker out of a conflict. It is stale there if a landing has been reverted.
 func (f *family) withoutMarker(stale []*pb.Stale) []*pb.Stale {
-	marker := keys.Context(builtin.FamilyMarker(f.String()))
+	marker := keys.Context(access.FamilyMarker(f.String()))
 	return slices.DeleteFunc(stale, func(s *pb.Stale) bool { return s.Key == marker })
 }
 
@@ -59,7 +60,7 @@ func (s *session) checkNotLanded(version uint64) error {
 	if name == "" {
 		return nil
 	}
-	by, found, err := s.host.Stores.At(s.spec.Tenant, version).ContextGet(s.Run.ctx, builtin.FamilyMarker(name))
+	by, found, err := s.host.Stores.At(s.spec.Tenant, version).ContextGet(s.Run.ctx, access.FamilyMarker(name))
 	if found {
 		return builtin.FamilyLanded(string(by))
 	}
@@ -72,7 +73,7 @@ func (s *session) claimFamily(commit *pb.Commit) error {
 	if name == "" {
 		return nil
 	}
-	marker := &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: builtin.FamilyMarker(name), Value: []byte(s.spec.Id)}
+	marker := &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: access.FamilyMarker(name), Value: []byte(s.spec.Id)}
 	commit.Reads = append(slices.Clip(commit.Reads), keys.Context(marker.Key))
 	commit.Mutations = append(slices.Clip(commit.Mutations), marker)
 	return s.checkNotLanded(commit.Fork)

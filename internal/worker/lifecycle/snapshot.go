@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
@@ -44,7 +45,7 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 	if s.applying() != nil {
 		return "", errNoSnapshot
 	}
-	s.family.join(s.snapshotIDs.next()) // before the branch can be sealed, so that the commit has the marker
+	s.family.join(access.FamilyFoundedBy(s.spec.Id)) // before the branch can be sealed, so its commit has the marker
 	saved, release, err := s.save(scratch, keep, true)
 	if err != nil {
 		return "", err
