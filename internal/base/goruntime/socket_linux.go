@@ -77,10 +77,6 @@ func (d *direction) prepare(verb string, call uintptr, whenReady func(func(uintp
 	d.verb, d.whenReady = verb, whenReady
 	d.try = func(descriptor uintptr) bool {
 		d.moved, _, d.errno = syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&d.data[0])), uintptr(len(d.data)))
-		if call == syscall.SYS_WRITE {
-			var off int32
-			_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), 4, 0)
-		}
 		return d.errno != syscall.EAGAIN
 	}
 }
