@@ -77,9 +77,13 @@ func (t *Tree) room() (held, free int64, err error) {
 	}
 	free = min(int64(available)*kibibyte, int64(t.sandboxBytes()))
 	for _, outer := range t.memoryBounds {
+		left := int64(outer.limit) - t.version.heldOrUnder(outer.group, int64(outer.limit)-free)
+		if left >= free {
+			continue
+		}
 		// Other programs' cached names may grow to fill a group.
 		names, _ := readNumber(filepath.Join(outer.group, t.version.nameCache), t.version.nameCacheKey)
-		free = min(free, int64(outer.limit+names)-t.version.held(outer.group))
+		free = min(free, left+int64(names))
 	}
 	held = t.version.heldOrUnder(t.tops[memory], free/calmFreePerHeld/2)
 	return held, max(min(free, int64(t.sandboxBytes())-held), 0), nil

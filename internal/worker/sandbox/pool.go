@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 )
@@ -33,7 +34,9 @@ type pool struct {
 	leased int
 	// lately is the most that were leased, less what has faded.
 	lately int
-	queues map[shape]*queue
+	// idleTenants is how many tenants had an idle sandbox at the last call of fade.
+	idleTenants int
+	queues      map[shape]*queue
 	// weight is that of all the queues.
 	weight int
 	// The descriptors that connections have borrowed, by tenant and in all.
@@ -146,7 +149,7 @@ func (p *pool) giveBack(s *sandbox, clean func() bool) {
 func (p *pool) trim() {
 	p.mu.Lock()
 	p.lately = max(p.lately, p.leased)
-	room := max(leastIdleLimit, p.lately*3/2-p.leased)
+	room := max(leastIdleLimit, p.lately*3/2-p.leased, p.spreadOfTenants())
 	room = min(room, max(0, (files()-p.leased*filesInUse-p.allBorrowed)/filesIdle))
 	surplus := slices.Clone(p.idle[:max(0, len(p.idle)-room)])
 	p.idle = slices.Delete(p.idle, 0, len(surplus))
@@ -156,10 +159,21 @@ func (p *pool) trim() {
 	}
 }
 
+// spreadOfTenants returns about how far the sum of the tenants' own peaks lies above their use together. A tenant with
+// n commands at random times seldom has 4√n more.
+func (p *pool) spreadOfTenants() int {
+	return min(int(4*math.Sqrt(float64(p.idleTenants*p.lately))), 2*p.lately)
+}
+
 // fade forgets a hundredth of the past use.
 func (p *pool) fade() {
 	p.mu.Lock()
 	p.lately = p.lately * 99 / 100
+	tenants := make(map[string]bool, p.idleTenants)
+	for _, s := range p.idle {
+		tenants[s.shape.tenant] = true
+	}
+	p.idleTenants = len(tenants)
 	p.mu.Unlock()
 	p.trim()
 }

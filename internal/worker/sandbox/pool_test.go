@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,5 +120,29 @@ func TestThePoolOutlastsAStallAndThenShrinks(t *testing.T) {
 		for range time.Minute / sweepInterval {
 			p.fade()
 		}
+	}
+}
+
+func TestManyTenantsAtASteadyRateSeldomNeedANewSandbox(t *testing.T) {
+	const tenants, live, commands = 40, 400, 20_000
+	p, outcomes := stalledPool()
+	close(outcomes)
+	var discarded atomic.Int32
+	p.discard = func(*sandbox) { discarded.Add(1) }
+	random := rand.New(rand.NewPCG(1, 2))
+	running := make([]*sandbox, live)
+	for i := range commands {
+		place := &running[random.IntN(live)]
+		if *place != nil {
+			p.giveBack(*place, func() bool { return true })
+		}
+		*place, _ = p.take(t.Context(), shape{tenant: strconv.Itoa(random.IntN(tenants))}, 1)
+		if i%100 == 0 {
+			p.fade()
+		}
+	}
+	p.busy.Wait()
+	if discarded.Load() > commands/400 {
+		t.Errorf("%d sandboxes were thrown away during %d commands", discarded.Load(), commands)
 	}
 }
