@@ -39,3 +39,15 @@ Of all commits 0.92% were parked, and 16% of the lockfile's. The deciding thread
 
 **The second question.** Where do those waits come from, and what does a sandboxed run now cost a worker machine? A tenth of the cluster, at the same load for each machine,
 shows the disks' and the workers' part. Only the whole shows the leader's.
+
+## A tenth of it, with sandboxes
+
+At c5cbdb37, 96 workers on 12 machines of 7 cores landed 3,940 runs a second for two minutes (seed 8203), with no violation. A worker machine spent 12 to 14 ms on a run, of which the agent had 5.
+Commit p99 was 189 ms, for two reasons.
+
+**Pools of sandboxes took 40 s to grow,** and runs waited 2.5 s at the median meanwhile. Every new sandbox waited for a loop device: see [scratch-volumes](scratch-volumes.md).
+
+**One slow machine decided p99.** Its host took half of its CPU time, sometimes for over a second. With 0.73% of commits parked, only 0.27% more may be slow.
+Gateways steered runs away from a worker only while it had a queue, and a slow worker has none. But its window had noticed: workers whose window had shrunk made 5% of the sampled commits,
+and 60% of those over 64 ms. Such a worker now says that it is behind. If all are, as under a slow leader, placement is as before. In 100 modelled mixes from seed 771001,
+goodput stayed at 59.4%, and a tenant that never floods was short in 10 against 9.

@@ -31,7 +31,7 @@ func (t *Target) Release(now time.Time, tenant string, behind bool) {
 	}
 }
 
-// Behind reports whether new runs have to wait at the worker.
+// Behind reports whether new runs have to wait at the worker, or would be slow there.
 func (t *Target) Behind(now time.Time) bool { return now.Before(t.behindUntil) }
 
 // Spread returns which of some workers gets a tenant's next run, or -1. target returns nil for one that cannot.

@@ -62,3 +62,19 @@ func TestRunsThatWorkWhenTheyWakeWaitAtTheGate(t *testing.T) {
 		t.Errorf("%d runs ended in %d turns, %d queued at once, and the quiet tenant waited %d turns", done, last-settled, longestQueue, quietWait)
 	}
 }
+
+func TestAWorkerWhoseCallsAreSlowIsBehindUntilTheyRecover(t *testing.T) {
+	c := New(Options{Cores: modelCores})
+	behindAfterCallsOf := func(latency time.Duration) bool {
+		for range 100 {
+			c.window.observe(latency, false)
+			c.Tick()
+		}
+		return c.Load().Behind
+	}
+	for _, latency := range []time.Duration{quickCall, 2 * slowCall, quickCall} {
+		if got := behindAfterCallsOf(latency); got != (latency > slowCall) {
+			t.Fatalf("after calls of %v, behind is %v", latency, got)
+		}
+	}
+}
