@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/workspace/configdelta"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -24,6 +25,7 @@ type link struct {
 	incarnation  uint64
 	registered   bool
 	registration leaderclient.Registration
+	configs      configdelta.Receiver
 	// lease ends when the leader says that this incarnation was given up for lost.
 	lease context.Context
 	fence context.CancelFunc
@@ -48,7 +50,8 @@ func (s *simulation) startLink(machine *world.Machine, role string, report func(
 func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 	name := l.machine.Name
 	node := &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation, KnowsTrust: true}
-	beat := &pb.Heartbeat{Node: node, ConfigEpoch: l.config.Epoch}
+	beat := &pb.Heartbeat{Node: node}
+	l.configs.Describe(beat)
 	report(beat)
 	l.registration.Claim(beat)
 	l.sim.auditor.noteBirth(beat.Node.Incarnation)
@@ -65,8 +68,8 @@ func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 		return false
 	}
 	l.registered = l.registered || response.Status == pb.Response_OK
-	if response.Config.GetEpoch() > l.config.Epoch {
-		l.config = response.Config
+	if config := l.configs.Receive(response); config != nil {
+		l.config = config
 	}
 	return true
 }

@@ -117,12 +117,13 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 			Name: settings.Name, Role: settings.Role, Address: settings.Address, HttpAddress: settings.HTTPAddress,
 			Incarnation: current.incarnation, Cores: uint32(goruntime.Cores), Zone: settings.Zone,
 		},
-		ConfigEpoch: l.Config().Epoch, CpuUs: uint64(goruntime.CPU().Microseconds()),
+		CpuUs: uint64(goruntime.CPU().Microseconds()),
 	}
 	if err := l.node.DiskError(); errors.Is(err, node.ErrDiskHangs) {
 		beat.Problem = err.Error()
 	}
 	beat.Node.Joined, beat.Node.Generation, beat.Node.KnowsTrust = settings.Joined, l.node.Generation, true
+	l.configs.Describe(beat)
 	l.report(beat)
 	beat.Stopping = l.node.Stopping.Load()
 	l.registration.Claim(beat)
@@ -155,9 +156,9 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 	l.workloads.Store(response.Workloads)
 	l.heard.Store(&Heard{response.Index, beat.Node.Incarnation})
 	l.noteTold(beat, response)
-	if response.Config.GetEpoch() > beat.ConfigEpoch {
-		l.node.SetConfig(response.Config)
-		close(l.view.Swap(&view{response.Config, make(chan struct{})}).replaced)
+	if config := l.configs.Receive(response); config != nil {
+		l.node.SetConfig(config)
+		close(l.view.Swap(&view{config, make(chan struct{})}).replaced)
 	}
 	l.tryOwnGateway()
 	l.connectAhead()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/workspace/configdelta"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -51,7 +52,8 @@ type Link struct {
 	refusal    atomic.Pointer[rpc.RemoteError]
 	logRefusal sync.Once
 
-	registration Registration // only heartbeats use it
+	registration Registration         // only heartbeats use it
+	configs      configdelta.Receiver // likewise
 
 	mutex  sync.Mutex
 	search chan struct{} // closed when the search under way finds a target

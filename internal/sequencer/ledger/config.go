@@ -35,7 +35,7 @@ func shallowCopy(c *pb.Config) *pb.Config {
 	return &pb.Config{
 		Epoch: c.Epoch, Nodes: c.Nodes, Shards: c.Shards, Tenants: c.Tenants,
 		Policy: c.Policy, PolicyVersion: c.PolicyVersion, KeepVersions: c.KeepVersions,
-		Trust: c.Trust, JoinKeys: c.JoinKeys, Images: c.Images,
+		Trust: c.Trust, JoinKeys: c.JoinKeys, Images: c.Images, OmittedWorkers: c.OmittedWorkers,
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -40,17 +42,19 @@ type nodeManager struct {
 	*term
 	loseWorker func(r *run, what string, withNotice bool)
 
-	members     map[string]*member
-	leasesDue   bool   // some that have run out were left for the next batch
-	diskLow     string // why new runs are refused
-	lag         lag
-	moves       map[int]move
-	health      nodeHealth
-	rollback    rollback
-	pins        pins
-	use         []*pb.TenantUse
-	workloads   workloads
-	shortConfig *pb.Config
+	members   map[string]*member
+	leasesDue bool   // some that have run out were left for the next batch
+	diskLow   string // why new runs are refused
+	lag       lag
+	moves     map[int]move
+	health    nodeHealth
+	rollback  rollback
+	pins      pins
+	use       []*pb.TenantUse
+	workloads workloads
+
+	wholeConfigs, shortConfigs sentConfigs
+	lastConfigTag              uint64
 }
 
 func newNodeManager(t *term) *nodeManager {
@@ -58,6 +62,7 @@ func newNodeManager(t *term) *nodeManager {
 	nm := &nodeManager{
 		term: t, members: map[string]*member{}, moves: map[int]move{},
 		health: newNodeHealth(config), rollback: newRollback(config), pins: newPins(t.state.marks),
+		lastConfigTag: xxhash.Sum64String(fmt.Sprint(t.now.UnixNano(), t.state.index)),
 	}
 	for _, node := range config.Nodes {
 		nm.members[node.Name] = &member{}
@@ -136,28 +141,9 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		response.Workloads = nm.workloads.hear(beat.Demands, s.tenants, nm.clock)
 	}
 	if beat.ConfigEpoch < s.config.Epoch {
-		response.Config = nm.configFor(node.Role)
+		nm.sendConfig(beat, response)
 	}
 	return response
-}
-
-// configFor leaves out the workers, of whom there may be a thousand, for all but gateways.
-func (nm *nodeManager) configFor(role string) *pb.Config {
-	config := nm.state.config
-	if role == roleGateway {
-		return config
-	}
-	if nm.shortConfig.GetEpoch() != config.Epoch {
-		nm.shortConfig = shallowCopy(config)
-		nm.shortConfig.JoinKeys = nil
-		nm.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool {
-			if n.Role == roleWorker && !n.Lost {
-				nm.shortConfig.OmittedWorkers++
-			}
-			return n.Role == roleWorker
-		})
-	}
-	return nm.shortConfig
 }
 
 // expireLeases loses at least one node whose lease has run out, and leaves to the next batch those that would make this one long.

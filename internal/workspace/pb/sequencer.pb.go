@@ -668,7 +668,10 @@ type Response struct {
 	// Heartbeat, with FENCED: the incarnation that has the name.
 	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// A worker's heartbeat, unless the leader is new.
-	Workloads     *Workloads `protobuf:"bytes,170,opt,name=workloads,proto3" json:"workloads,omitempty"`
+	Workloads *Workloads `protobuf:"bytes,170,opt,name=workloads,proto3" json:"workloads,omitempty"`
+	// These go with config: see package configdelta.
+	ConfigTag     uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
+	ConfigIsDelta bool   `protobuf:"varint,131,opt,name=config_is_delta,json=configIsDelta,proto3" json:"config_is_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +879,20 @@ func (x *Response) GetWorkloads() *Workloads {
 		return x.Workloads
 	}
 	return nil
+}
+
+func (x *Response) GetConfigTag() uint64 {
+	if x != nil {
+		return x.ConfigTag
+	}
+	return 0
+}
+
+func (x *Response) GetConfigIsDelta() bool {
+	if x != nil {
+		return x.ConfigIsDelta
+	}
+	return false
 }
 
 // Workloads compares the work that all workers have lately done for each tenant, for its weight.
@@ -2318,7 +2335,9 @@ type Heartbeat struct {
 	// The process has been told to stop, and is finishing its work.
 	Stopping bool `protobuf:"varint,40,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// Why the node can make no progress, as far as it can tell by itself. The text stays the same while the cause does.
-	Problem       string `protobuf:"bytes,90,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,90,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The tag that came with the node's configuration, if any. It allows a delta from that.
+	ConfigTag     uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2470,6 +2489,13 @@ func (x *Heartbeat) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Heartbeat) GetConfigTag() uint64 {
+	if x != nil {
+		return x.ConfigTag
+	}
+	return 0
 }
 
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
@@ -3202,7 +3228,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xcb\t\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x94\n" +
+	"\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -3232,7 +3259,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x14\n" +
 	"\x05pause\x182 \x01(\bR\x05pause\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12<\n" +
-	"\tworkloads\x18\xaa\x01 \x01(\v2\x1d.branchyard.cluster.WorkloadsR\tworkloads\"\xcd\x01\n" +
+	"\tworkloads\x18\xaa\x01 \x01(\v2\x1d.branchyard.cluster.WorkloadsR\tworkloads\x12\x1e\n" +
+	"\n" +
+	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12'\n" +
+	"\x0fconfig_is_delta\x18\x83\x01 \x01(\bR\rconfigIsDelta\"\xcd\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3375,7 +3405,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xbf\x04\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xdf\x04\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -3394,7 +3424,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0epinned_version\x18< \x01(\x04R\rpinnedVersion\x12\x14\n" +
 	"\x05stuck\x18= \x01(\bR\x05stuck\x12\x1a\n" +
 	"\bstopping\x18( \x01(\bR\bstopping\x12\x18\n" +
-	"\aproblem\x18Z \x01(\tR\aproblem\"{\n" +
+	"\aproblem\x18Z \x01(\tR\aproblem\x12\x1e\n" +
+	"\n" +
+	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +
