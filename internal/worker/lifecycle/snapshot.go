@@ -162,5 +162,6 @@ func (r *Run) acceptHolder(id string, needsBytes bool) (*Run, error) {
 		lease: r.lease, incarnation: r.incarnation, serial: verdict.Start.Serial,
 	}
 	holder.begin(verdict, nil)
+	holder.slack.Start(r.host.Clock.Now())
 	return holder, nil
 }
