@@ -65,7 +65,7 @@ func (l *Log) createSealed(name string, content func(io.Writer) error) (_ vfs.Fi
 		}
 	}()
 	// A buffered writer keeps its first error for Flush.
-	buffered, sum := bufio.NewWriterSize(sparing{file}, 64<<10), crc32.New(castagnoli)
+	buffered, sum := bufio.NewWriterSize(&syncingWriter{file: file}, 64<<10), crc32.New(castagnoli)
 	summed := io.MultiWriter(sum, buffered)
 	_, _ = summed.Write(order.AppendUint32([]byte(magic), formatVersion))
 	if err := content(summed); err != nil {
@@ -84,10 +84,33 @@ func (l *Log) createSealed(name string, content func(io.Writer) error) (_ vfs.Fi
 	return file, l.syncDir()
 }
 
-// sparing keeps a file from changing the bytes that it is given, as a vfs.File may.
-type sparing struct{ file vfs.File }
+// syncStep bounds what a large file leaves for one sync. The log's own syncs wait behind that, and all voters
+// write their snapshots at about the same time.
+const syncStep = 4 << 20
 
-func (s sparing) Write(data []byte) (int, error) { return s.file.Write(bytes.Clone(data)) }
+// A syncingWriter syncs a file after each syncStep.
+type syncingWriter struct {
+	file     vfs.File
+	unsynced int
+}
+
+func (w *syncingWriter) Write(data []byte) (written int, err error) {
+	for part := range slices.Chunk(data, syncStep) {
+		if w.unsynced+len(part) > syncStep {
+			if err := w.file.SyncData(); err != nil {
+				return written, err
+			}
+			w.unsynced = 0
+		}
+		n, err := w.file.Write(bytes.Clone(part)) // a vfs.File may change what it is given
+		written += n
+		w.unsynced += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
 
 // unseal checks a seal and returns its content.
 func (l *Log) unseal(name string, data []byte) ([]byte, error) {
