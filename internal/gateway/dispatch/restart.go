@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -19,10 +21,18 @@ func digest(request *pb.Execute) uint64 {
 	if request.Spec.MaxAttempts == 1 || request.Spec.Open { // only its caller knows what an open branch did
 		return 0
 	}
-	encoded, _ := (&pb.Execute{Spec: request.Spec, Operator: request.Operator}).MarshalVT() // it has no field that can fail
+	named := pb.Execute{Spec: request.Spec, Operator: request.Operator}
+	buffer := digestBuffers.Get().(*[]byte)
+	defer digestBuffers.Put(buffer)
+	size := named.SizeVT()
+	*buffer = slices.Grow((*buffer)[:0], size)
+	encoded := (*buffer)[:size]
+	_, _ = named.MarshalToSizedBufferVT(encoded) // it has no field that can fail
 	sum := sha256.Sum256(encoded)
 	return binary.LittleEndian.Uint64(sum[:]) | 1
 }
+
+var digestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Kept returns what a restart needs of a request.
 func Kept(request *pb.Execute) *pb.Execute {
