@@ -62,7 +62,7 @@ It now leaves the first open, so it hears that one's refusal too.
 ## Measured
 
 Ten processes and the client shared 4 cores of a machine whose load average was 100 to 160 on 32 cores, so wall times are pessimistic and ratios are noisy.
-`internal/check/queueload` made the figures in [the manual](../docs/campaigns.md#speed). These are the other runs.
+`internal/check/queueload` made these figures, and later, on idle cores, those in [the manual](../docs/campaigns.md#speed).
 
 | what | result |
 | --- | --- |
@@ -72,6 +72,8 @@ Ten processes and the client shared 4 cores of a machine whose load average was 
 | loading a million after a restart | 6 to 7 s until `status` answered. It now answers before most ids have been looked up, which was not timed |
 | earlier drain ratios, inline | 0.82 to 1.41 in ten pairs, with direct windows of 512 to 8,192. The two below 1 were 0.82 and 0.86 |
 | earlier drain ratios, a shell command | 0.93 to 1.40 in eight pairs |
+| runs that sleep 2 s | 1.01 to 1.03 for 5,000 runs |
+| `chaos --campaign --seed 31907 --only gateway,worker,all,kill:zone,kill:leader`, with a backlog of single runs | 21 faults and 14,464 runs with no violation. Five ended `worker_lost` |
 | `chaos --campaign --seed 8046 --only gateway,worker,all,zone,leader` | 32 faults and 19,059 runs with no violation. Four runs ended `worker_lost`, and none landed twice |
 | every node killed five times in 22 s (`--seed 5 --only kill:all --faults 5`) | of 685 runs, none landed twice, and 23 ended `worker_lost`. Each of those had lost two workers. The trial now demands that |
 

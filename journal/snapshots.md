@@ -79,4 +79,14 @@ A local cluster on four cores of a machine with a load average near 90. The smal
 Once each: with 20,000 files read, a snapshot took 79 ms, and a run from it landed in 0.83 s after 2,500 more commits. One of 100 MB took 1.7 s to store and 1.1 s to start from.
 A worker with 49 busy open branches was gone 1.9 s after SIGTERM. Of those 41 moved and the rest committed first, and every command's line landed once.
 
+The 23 ms on the socket was put down to the load. On idle cores it was still 23.2 ms, and never over 25.7, which only a timer explains.
+The run that holds a snapshot had never started its [budget of slack](deferred-calls.md), so it looked old enough for the leader to defer it by the full 20 ms. On 8 idle cores, in ms:
+
+| | before | after | after, with 500,000 files |
+| --- | ---: | ---: | ---: |
+| on the socket | 23 (26) | 4.0 (10) | 3.8 (9) |
+| `snapshot --keep` of 100 kB | 36 (42) | 16 (20) | 18 (30) |
+| from Python outside | 43 (49) | 22 (26) | 20 (23) |
+| `branch snapshot` | 58 (68) | 35 (42) | 33 (38) |
+
 Each snapshot is stored whole. A run that takes one of a large branch at every turn pays for all of it each time.

@@ -133,6 +133,9 @@ func (s *simulation) record(record *checker.Record, r *api.Receipt) {
 	record.EndedUs, record.Outcome, record.Reason, record.Detail, record.ExitCode = s.Elapsed().Microseconds(), r.Outcome, r.Reason, r.Detail, r.ExitCode
 	record.Attempts, record.ConflictAborts, record.Fork, record.Version, record.ReceiptHash = r.Attempts, r.ConflictAborts, r.Fork, r.Version, hashReceipt(r)
 	record.Interruptions, record.LostWorker = r.Interruptions, r.LostWorker
+	if r.LostWorkers > 0 && r.LostWorker == "" { // it ended before it could start again
+		record.LostWorker = r.Worker
+	}
 	// Campaigns and tools judge the reasons that only they can have.
 	if r.Outcome == api.Aborted && r.Reason != api.ReasonExit && r.Reason != api.ReasonPredecessorFailed && s.tools[r.Id] == nil {
 		s.failf("%s was aborted, for the reason %s: %s", r.Id, r.Reason, r.Detail)
@@ -141,7 +144,7 @@ func (s *simulation) record(record *checker.Record, r *api.Receipt) {
 	wide := r.Version > 0 && strings.HasPrefix(r.Id, "wide")
 	for event, happened := range map[Event]bool{
 		Committed: r.Version > 0, Merged: len(r.Merged) > 0, Parked: r.ParkedUs > r.LevelledUs, Paced: r.LevelledUs > 0, Repaired: r.Repairs > 0, SixthAttempt: r.ConflictAborts == 5, Restarted: r.LostWorker != "",
-		Interrupted: r.Interruptions > 0 && r.LostWorker == "", Preempted: r.Interruptions > 0 && s.tools[r.Id] == nil,
+		Interrupted: r.Interruptions > r.LostWorkers, Preempted: r.Interruptions > 0 && s.tools[r.Id] == nil,
 		WorkerLost: r.Reason == api.ReasonWorkerLost, WideCommitted: wide, Imported: r.Version > 0 && strings.HasPrefix(r.Id, "import"),
 	} {
 		if happened {
