@@ -1,5 +1,7 @@
 package branch
 
+import "github.com/branchyard/branchyard/internal/workspace/pb"
+
 // Committed is ReadAt without the copy, for a file that holds only committed bytes. It reports whether the file does.
 // The length is at most 1 MiB. The bytes come in up to two parts, which are shared and never change.
 func (f FS) Committed(path string, offset int64, length int) (parts [2][]byte, only bool, err error) {
@@ -37,8 +39,15 @@ func (f FS) CommittedDigest(path string) string {
 	f.Branch.mu.Lock()
 	defer f.Branch.mu.Unlock()
 	e := f.Branch.paths[path]
-	if e == nil || e.changed || !e.wasFile() || e.base.Edits > 0 {
+	if e == nil || e.changed || !e.wasFile() || f.IsServed(path) {
 		return ""
 	}
-	return string(e.base.Body.GetSha256())
+	return digestOf(e.base)
+}
+
+func digestOf(file *pb.Entry) string {
+	if file.Edits > 0 {
+		return ""
+	}
+	return string(file.Body.GetSha256())
 }

@@ -34,6 +34,9 @@ func (f FS) Forecast(path string) *Forecast {
 	return &Forecast{info, found.Content, path, b.version, found}
 }
 
+// Digest is what CommittedDigest would give.
+func (f *Forecast) Digest() string { return digestOf(f.found) }
+
 // Confirm is a Stat whose answer is ready. If the forecast still holds, it calls tell and records the read.
 // Both happen under one lock, so no other call finds the read unrecorded. tell must not call the branch.
 func (f FS) Confirm(forecast *Forecast, tell func()) bool {

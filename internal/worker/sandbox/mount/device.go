@@ -152,6 +152,7 @@ func (d *Device) withTop(use func(folder int) error) (err error) {
 func (d *Device) Close() {
 	d.kernel.close()
 	d.top.Close()
+	d.cache.borrow(0)
 }
 
 func (d *Device) owner() fuse.Owner { return fuse.Owner{Uid: d.options.Owner, Gid: d.options.Owner} }

@@ -40,7 +40,10 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 
 func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) *node {
 	path := keys.Child(dir.path, name)
-	n := m.reference(dir.node, name, path, info)
+	if info.Mode&agent.ModeType == agent.ModeFile {
+		m.expectContent(dir.node, name, path, contentOf(m.fs.CommittedDigest(path), info))
+	}
+	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
 	*out = m.entry(n, info)
 	r := request{fs: dir.fs, node: n, path: path}
 	if m.planPush(r, info); n.pushBytes > 0 {

@@ -57,7 +57,7 @@ func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Re
 		}
 		m.window.sawRead()
 		m.reads.Add(1)
-		defer m.checkUnchanged(r)
+		defer m.notePages(r)
 		if !r.removed {
 			content, committed, err := r.fs.Committed(r.path, int64(in.Offset), int(in.Size))
 			if committed {

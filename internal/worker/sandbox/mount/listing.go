@@ -35,7 +35,7 @@ func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEnt
 			if place == nil {
 				break
 			}
-			m.offerPlaceholder(r.node, entry, place)
+			m.offerPlaceholder(r, entry, place)
 		}
 		return nil
 	})

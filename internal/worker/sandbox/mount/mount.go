@@ -1,6 +1,6 @@
 // Package mount serves a branch as a FUSE file system.
 //
-// The kernel's caches start empty for each command (see Device), so the first lookup of every
+// The kernel knows no name of the branch when a command starts (see Device), so the first lookup of every
 // name, a miss included, reaches the branch and is recorded there. A lookup reads the whole file, content
 // and all. After it the kernel may therefore cache the entry, the attributes and the pages for good, and
 // need not tell of opens, closes or syncs. Listings carry only names and types, never attributes
@@ -9,7 +9,8 @@
 // Changes that do not come through the mount are pushed to the kernel as invalidations: see Change.
 //
 // A Device is a sandbox's connection to the kernel, and a Mount is one command's branch on it. The files fetch, batch,
-// descent, push, poll and readahead_* are there only for speed, and none of them changes what is recorded.
+// descent, push, poll, senders, inodecache, inherit and readahead_* are there only for speed, and none of them changes
+// what is recorded.
 package mount
 
 import (
@@ -44,8 +45,6 @@ type Mount struct {
 	peekStuck   bool
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
-	// large has the files that the inode cache may take, and handover is what it took.
-	large    []*node
 	handover handover
 	// These count requests.
 	reads, mappedWrites atomic.Int64

@@ -48,11 +48,12 @@ type node struct {
 	// A file's latest reads have been in order from readStart to readEnd.
 	readStart, readEnd int64
 
-	// inherited is the kernel's id of an inode from the inodeCache. It is set before the kernel first knows the node.
-	inherited uint64
-	// content is what a large file held at its first lookup, and changed is set once its pages may differ from that.
-	content committedContent
-	changed atomic.Bool
+	// inherited is the kernel's id of an inode from the inodeCache. It never changes once the node is seen.
+	inherited atomic.Uint64
+	// content is what a file held at its first lookup, and changed is set once its pages may differ from that.
+	content  committedContent
+	changed  atomic.Bool
+	hasPages bool
 
 	// fetching is held while a part of the file is fetched, so that the kernel's next read does not fetch it too.
 	fetching sync.Mutex
@@ -62,7 +63,7 @@ type node struct {
 }
 
 // kernelID is the node's name in requests and notifications.
-func (n *node) kernelID() uint64 { return cmp.Or(n.inherited, n.generation<<idBits|n.id) }
+func (n *node) kernelID() uint64 { return cmp.Or(n.inherited.Load(), n.generation<<idBits|n.id) }
 
 // idBits is room for more nodes than a command has time to make, and more commands than a sandbox has time to run.
 const idBits = 40

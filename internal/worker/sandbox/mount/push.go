@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
 // Two guesses save a program that reads many files a request for each. Neither changes what is recorded.
@@ -23,11 +24,11 @@ import (
 //
 // Its size is that of the largest push. A push past the end would grow the file, and the kernel would
 // then take the lookup's attributes for stale and ask again.
-func (m *Mount) offerPlaceholder(dir *node, entry fuse.DirEntry, out *fuse.EntryOut) {
-	if entry.Mode != agent.ModeFile || !m.window.reading() || m.device.cache.hasName(entry.Name) {
+func (m *Mount) offerPlaceholder(r request, entry fuse.DirEntry, out *fuse.EntryOut) {
+	if entry.Mode != agent.ModeFile || !m.window.reading() || m.device.cache.has(keys.Child(r.path, entry.Name)) {
 		return
 	}
-	if n := m.nodes.referenceUnseen(dir, entry); n != nil {
+	if n := m.nodes.referenceUnseen(r.node, entry); n != nil {
 		*out = fuse.EntryOut{NodeId: n.kernelID(), Attr: fuse.Attr{Ino: entry.Ino, Mode: agent.ModeFile, Nlink: 1, Size: transferBytes}}
 	}
 }
@@ -49,7 +50,8 @@ func (m *Mount) planPush(r request, info agent.Info) {
 	n := r.node
 	m.finishPush(n)
 	n.pushBytes = 0
-	if !n.seen && pushable(info) && !r.fs.IsServed(r.path) && (m.window.take() || n.preloaded) {
+	isNew := !n.seen && n.inherited.Load() == 0
+	if isNew && pushable(info) && !r.fs.IsServed(r.path) && (m.window.take() || n.preloaded) {
 		if n.pushBytes = int(info.Size); n.placeholder {
 			m.push(r, padding(n.pushBytes))
 		}
@@ -80,6 +82,7 @@ func (m *Mount) push(r request, padding []byte) {
 	}
 	m.kernel.reply.push = encodePush(r.node, content[0], padding)
 	r.node.preloaded, r.node.pushing = false, true
+	m.notePages(r)
 }
 
 // finishPush comes before any later request about a node is handled, since its reply may let a program open the file.

@@ -26,19 +26,21 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 	if !inOrder || next == nil {
 		return
 	}
-	// A program that only looks at attributes gets no content.
-	pushing := m.window.left > 0
-	if pushing && !next.placeholder || !pushing && next.preloaded {
-		return
-	}
 	path, err := dir.child(name)
 	if err != nil {
+		return
+	}
+	// A program that only looks at attributes gets no content.
+	cached := m.device.cache.has(path)
+	pushing := m.window.left > 0 && !cached
+	if pushing && !next.placeholder || !pushing && next.preloaded {
 		return
 	}
 	forecast := m.fs.Forecast(path)
 	if forecast == nil || !pushable(forecast.Info) {
 		return
 	}
+	m.expectContent(dir.node, name, path, contentOf(forecast.Digest(), forecast.Info))
 	if pushing {
 		next.preloaded = true
 		push := encodePush(next, forecast.Content, padding(len(forecast.Content)))
@@ -54,7 +56,10 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 		}
 		m.nodes.reference(dir.node, name, next.kind)
 		next.preloaded, next.seen = false, true
-		m.window.take()
+		next.hasPages = pushing
+		if !cached {
+			m.window.take()
+		}
 		m.prepareAfter(dir, next)
 		return true
 	}
