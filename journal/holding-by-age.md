@@ -1,6 +1,6 @@
 # Holding by age
 
-This amends [landing-any-mix](landing-any-mix.md).
+This amends [landing-any-mix](landing-any-mix.md). [who-a-run-lost-to](who-a-run-lost-to.md) replaces its test for a broad run and its rule for a pile of parked commits.
 
 ## The problem
 
@@ -48,7 +48,7 @@ Our wrong guess: we measured a run's length by the clock, waits included. Ordina
 
 ## One order for all runs
 
-`loadmodel -all-by-age` drops batches, turns and the threshold of 128 reads. It lost, and stays as a switch (9d344f0).
+`loadmodel -all-by-age` dropped batches, turns and the threshold of 128 reads. It lost, and the switch is in 9d344f0.
 
 | | with batches | all by age |
 | --- | ---: | ---: |

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Starving a tenant through conflicts or reservations breaks the promise of shares. With idle workers, one tenant's runs read 150 files and think for 2 s,
-# and another's rewrite those files. The readers are counted as due only after twice their time, as the promise says, and still get under 80% of their share in some window.
+# and another's rewrite those files. The readers are counted as due only after twice their time, as the promise says.
 here=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 64; must by tenant set reader; must by tenant set writer

@@ -95,7 +95,6 @@ func run() error {
 		s.Skew = &skew
 		return err
 	})
-	flag.BoolVar(&s.policy.AllByAge, "all-by-age", false, "every run holds by age from its first abort")
 	flag.BoolVar(&s.judge, "shares", false, "judge fair shares of commits too, which keeps every run in memory")
 	flag.DurationVar(&s.backlog, "backlog", 0, "workers are full while runs arrive: they report this long a queue, and an attempt waits about as long for its sandbox")
 	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")

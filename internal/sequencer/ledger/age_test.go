@@ -264,3 +264,28 @@ func TestAFifthAttemptAfterARefreshHoldsOnlyWhatItWrites(t *testing.T) {
 	parked.is(pb.Response_WAITING)
 	holder.submit(files("x"), put("x")).commits()
 }
+
+func TestARunThatReadMuchJoinsABatchOnlyIfItReadAtOnceAndLostToASmallCommit(t *testing.T) {
+	for _, test := range []struct {
+		rivalReads      []keys.Key
+		stepwise, byAge bool
+	}{
+		{rivalReads: nil},
+		{rivalReads: nil, stepwise: true, byAge: true},
+		{rivalReads: manyFiles("f"), byAge: true},
+	} {
+		for _, othersRead := range [][]keys.Key{nil, manyFiles("elsewhere")} {
+			c := newCluster(t, Options{})
+			for i := range 20 {
+				c.start(fmt.Sprint("other", i)).submit(othersRead).commits()
+			}
+			loser := c.start("loser")
+			version := c.start("rival").submit(test.rivalReads, put("f0")).commits().Version
+			retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: "f0", Version: version}}}
+			retry.Footprint = &pb.Footprint{Reads: manyFiles("f"), Stepwise: test.stepwise}
+			start := loser.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}).ok().Start
+			same(t, start.Reserving, true)
+			same(t, start.ByAge, test.byAge)
+		}
+	}
+}

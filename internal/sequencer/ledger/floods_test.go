@@ -109,7 +109,7 @@ func TestAHolderStarvesNoTenantByParkingSomeOfItsOwnRunsToo(t *testing.T) {
 		for i := range 80 {
 			c.start(fmt.Sprint("mine", i)).submit(nil, create(fmt.Sprint("f", i)))
 		}
-		c.flow(2, map[string]int{"other": 30})
+		c.flow(3, map[string]int{"other": 30}) // it then has 210 commits of a share of 255, and would next be short
 		same(t, c.ends["mine0"].GetReceipt().GetOutcome(), api.Committed)
 	}
 }

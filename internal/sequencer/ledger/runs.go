@@ -54,6 +54,7 @@ type run struct {
 
 	// Only a leader sets the rest.
 	level     reservation.Level // the least at which its next attempt reserves
+	kind      reservation.Kind  // as of its last abort
 	length    time.Duration     // of its first attempt, if that lost
 	tolerated bool              // its tenant has counted it as held up by a flood
 	finished  bool              // an attempt has run to its end

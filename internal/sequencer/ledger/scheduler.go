@@ -13,7 +13,6 @@ type scheduler struct {
 
 	policy  reservation.Policy
 	parking reservation.Budget
-	usual   reservation.UsualReads
 	shares  shares
 
 	waiting []*run

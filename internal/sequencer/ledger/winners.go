@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -12,11 +13,12 @@ type winners [1 << 15]struct {
 	version uint64
 	run     string
 	tenant  *tenant
+	reads   int
 }
 
-func (w *winners) add(version uint64, r *run) {
+func (w *winners) add(version uint64, r *run, reads int) {
 	slot := &w[version%uint64(len(w))]
-	slot.version, slot.run, slot.tenant = version, r.Run, r.tenant
+	slot.version, slot.run, slot.tenant, slot.reads = version, r.Run, r.tenant, reads
 }
 
 // tenant returns whose a version is, if that is remembered.
@@ -25,6 +27,16 @@ func (w *winners) tenant(version uint64) *tenant {
 		return slot.tenant
 	}
 	return nil
+}
+
+// mostReads returns how many keys the largest of the remembered commits had read that an attempt lost to.
+func (w *winners) mostReads(conflicts []*api.Conflict) (most int) {
+	for _, c := range conflicts {
+		if slot := &w[c.GetVersion()%uint64(len(w))]; slot.version == c.GetVersion() {
+			most = max(most, slot.reads)
+		}
+	}
+	return most
 }
 
 // other reports whether a version is remembered to be another tenant's.

@@ -447,3 +447,18 @@ func TestALargeDoomedAttemptIsStoppedOnlyOnceItFindsNoNewKeys(t *testing.T) {
 		t.Fatalf("an attempt that had settled went on, and got %v", err)
 	}
 }
+
+func TestALargeDoomedAttemptThatIsThinkingIsStoppedAtOnce(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
+	must(t, look("Read", "n")(b))
+	for i := range 128 {
+		must(t, write(fmt.Sprint("new", i), "")(b))
+	}
+	land(t, w, write("n", "6"))
+	w.Pass(time.Second)
+	b.Check()
+	if _, err := b.ReadFile("n"); !errors.Is(err, syscall.ESTALE) {
+		t.Fatalf("it went on, and got %v", err)
+	}
+}

@@ -199,7 +199,7 @@ func (b *Branch) react(head uint64, stale []*pb.Stale) error {
 		}
 		return nil
 	}
-	if !g.StopEarly || b.readCount >= manyKeys && b.readCount > g.settled && !g.Reserving {
+	if !g.StopEarly || b.findsManyKeys() && !g.Reserving {
 		return nil
 	}
 	if slices.ContainsFunc(stale, b.mayRival) && !g.Reserving {
@@ -216,6 +216,13 @@ func (b *Branch) react(head uint64, stale []*pb.Stale) error {
 		return b.fail(&Conflict{stale})
 	}
 	return nil
+}
+
+// findsManyKeys reports whether a large attempt may still be finding new keys. It is not once it has been without one
+// for most of its life, or since the last Check.
+func (b *Branch) findsManyKeys() bool {
+	pause, reading := b.world.Now().Sub(b.pauses.lastKey), b.pauses.lastKey.Sub(b.pauses.began)
+	return b.readCount >= manyKeys && b.readCount > b.guard.settled && pause <= max(reading, shortestThought)
 }
 
 // mayRival reports whether the attempt might go on to change a key that its run keeps losing. Nobody changes a search.

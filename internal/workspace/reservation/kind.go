@@ -12,9 +12,9 @@ type Kind uint8
 const (
 	// Ordinary runs read a little, and think in one piece.
 	Ordinary Kind = iota
-	// Broad runs read far more than most.
+	// Broad runs read all at once, and far more than the commit that they lost to.
 	Broad
-	// Stepwise runs read a little in each of many turns, or much where that is usual.
+	// Stepwise runs read a little in each of many turns, or about as much as a rival that read much.
 	Stepwise
 	// Repairing runs keep their work after a conflict.
 	Repairing
@@ -27,17 +27,15 @@ const (
 const (
 	// A run is unlikely to land by chance if it reads manyReads keys, and readsPerWrite for each that it writes.
 	manyReads, readsPerWrite = 100, 8
-	// It is broad if that is also this many times as much as the usual commit, so few runs can be.
+	// It is broad if that is also this many times as much as its rival read.
 	broadRatio = 8
-	// usualOver is about how many commits the usual one is the mean of.
-	usualOver = 1024
 )
 
-// KindOf returns the kind of a run that asks for its next attempt.
-func (p Policy) KindOf(retry *pb.Retry, usual UsualReads) Kind {
+// KindOf returns the kind of a run that asks for its next attempt, given how many keys its rival had read, or 0.
+func KindOf(retry *pb.Retry, rivalReads int) Kind {
 	reads, writes := len(retry.Footprint.GetReads()), len(retry.Footprint.GetWrites())
 	readsMuch := reads >= max(manyReads, readsPerWrite*writes)
-	broad := readsMuch && float64(reads) >= broadRatio*usual.mean && !p.AllByAge
+	broad := readsMuch && reads >= broadRatio*rivalReads && !retry.Footprint.GetStepwise()
 	switch {
 	case retry.InRefresh:
 		return Refreshing
@@ -47,7 +45,7 @@ func (p Policy) KindOf(retry *pb.Retry, usual UsualReads) Kind {
 		return Repairing
 	case broad:
 		return Broad
-	case readsMuch || retry.Footprint.GetStepwise() || p.AllByAge:
+	case readsMuch || retry.Footprint.GetStepwise():
 		return Stepwise
 	}
 	return Ordinary
@@ -59,13 +57,4 @@ func (k Kind) HoldsByAge() bool { return k == Stepwise || k == Repairing }
 // InSteps reports whether an attempt found its keys a few at a time, given its longest pause between two, if it had any.
 func InSteps(longestPause, length time.Duration) bool {
 	return longestPause > 0 && 3*longestPause < length
-}
-
-// UsualReads follows how many keys a commit has read. The zero value has seen none.
-type UsualReads struct{ commits, mean float64 }
-
-// Landed counts a commit.
-func (u *UsualReads) Landed(reads int) {
-	u.commits = min(u.commits+1, usualOver)
-	u.mean += (float64(reads) - u.mean) / u.commits
 }

@@ -31,9 +31,6 @@ type Policy struct {
 
 	// Protect lets an attempt that has run for long hold its reads. See Budget.
 	Protect bool
-	// AllByAge makes every run hold by age from its first abort, in place of batches and turns. It is a simpler rule, but off, since
-	// mixes of short and long runs fare far worse. It is for the load model: see journal/holding-by-age.md.
-	AllByAge bool
 }
 
 // DefaultPolicy returns the policy that a cluster uses.
