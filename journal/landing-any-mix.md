@@ -90,7 +90,7 @@ On one machine with real sandboxes, seeds 60001 to 60003 for 45 s landed every r
 - **Late writes.** A file that a run first touched after its longest pause is locked only when the next attempt comes to it. So a counter
   that is updated after a minute of thinking is held for milliseconds. That needs a snapshot that can advance, so it does not apply after an edit to a merged file.
 - **Slow attempts.** On a busy cluster, a run that has outlasted all but 1.5% of others holds what it has read, and so does a fourth attempt. These holds give way
-  to larger and earlier writers. Once nearly 1% of all commits are parked, writers ignore these holds, except for those of a fourth attempt. No writer waits over a minute for them, and a run that keeps its work takes none.
+  to larger and earlier writers. Once 0.6% of all commits are parked, writers ignore these holds, except for those of a fourth attempt. No writer waits over a minute for them, and a run that keeps its work takes none.
 - **Hung runs.** Those holds lapse when the attempt is twice as old as a slow one, and on a busy cluster so does the turn at a file of a run that has never reached its end.
   Such a run's fourth attempt is not stopped early, so a run that hangs meets its time limit before it would reserve.
 - **Early stops.** Otherwise a doomed attempt is stopped at once. It goes on while it is still finding many new paths, and to its end if the run keeps losing one file

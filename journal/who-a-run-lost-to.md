@@ -54,3 +54,16 @@ We left out one rule at a time. On 80 random mixes of three minutes (`-seed 8100
 | the writers' turn between batches | 10.30 | kept |
 | running ahead; who goes first in a batch; waiting for finished writers; the grace after a failover | 9.93 to 10.06 | kept. Those mixes are too small to show what [they gain at scale](hung-runs-and-floods.md) |
 | outranking by lag; tenants that wait alike; a flood's tolerance | no change, or one more of 15 floods left a quiet tenant short | kept. The trial is too small to remove a guard of the promise |
+
+## The budget for parked commits
+
+Slow attempts could hold their reads until 0.9% of commits were parked. That leaves a tenth of the percentile for commits that are slow for any other reason, which no large cluster has met. They may now use 0.6%.
+This is `tidewater` at scale 0.5 for six minutes, seed 3301:
+
+| | parked | added wait, p99 | long runs' p99 | sixth attempts |
+| --- | ---: | ---: | ---: | ---: |
+| plain retry | 0 | 37.2 | never | |
+| 0.3 | 0.77% | 18.4 | 381 | 6 |
+| 0.9% | 0.76% | 19.0 | 108 | 0 |
+| **0.6%** | 0.57% | 20.6 | 97 | 0 |
+| 0.6%, and no reserving for a tenant's share | 0.57% | 19.9 | 97 | 0 |

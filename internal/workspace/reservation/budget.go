@@ -19,6 +19,8 @@ const (
 	SlowCommit = 100 * time.Millisecond
 	// parkedShare is the budget, as a share of the commits in about the last budgetWindow.
 	parkedShare, budgetWindow = 0.009, 2 * time.Minute
+	// protectionShare is the part up to which slow attempts may use it. The rest is left for commits that are slow by themselves.
+	protectionShare = 0.006
 	// slowShare of the attempts that commit run for long enough to be protected, though none that is under leastAtStake.
 	slowShare, leastAtStake = 0.015, time.Second
 	// A protected read lapses when its attempt is this many times as old as that.
@@ -61,9 +63,14 @@ func (b *Budget) Lasted(length time.Duration) {
 }
 
 // Allows reports whether one more commit may be parked for a slow attempt's sake.
-func (b *Budget) Allows() bool { return b.parked+float64(b.parkedNow+1) <= parkedShare*b.commits }
+func (b *Budget) Allows() bool { return b.fits(protectionShare) }
 
-// Busy reports whether enough commits land for the budget to allow any, and for a hung holder to matter.
+// Tolerates reports whether one more commit may be parked for a holder that would otherwise be aborted.
+func (b *Budget) Tolerates() bool { return b.fits(parkedShare) }
+
+func (b *Budget) fits(share float64) bool { return b.parked+float64(b.parkedNow+1) <= share*b.commits }
+
+// Busy reports whether enough commits land for the budget to tolerate any, and for a hung holder to matter.
 func (b *Budget) Busy() bool { return parkedShare*b.commits >= 1 }
 
 // ProtectAfter returns when an attempt should hold its reads, or 0 for never, given the age of its run as it begins.
