@@ -51,3 +51,23 @@ Commit p99 was 189 ms, for two reasons.
 Gateways steered runs away from a worker only while it had a queue, and a slow worker has none. But its window had noticed: workers whose window had shrunk made 5% of the sampled commits,
 and 60% of those over 64 ms. Such a worker now says that it is behind. If all are, as under a slow leader, placement is as before. In 100 modelled mixes from seed 771001,
 goodput stayed at 59.4%, and a tenant that never floods was short in 10 against 9.
+
+## A pause that became a collapse
+
+The whole cluster again, inline, at fc9adba9 (seed 8205), now with a profile of the leader every 10 s. Its machines were busier: hosts took up to 3 of a store's 5 cores, and 1 to 2 of the leader's 8.
+We also listed the reservations every 3 s, which added to the leader's work. **It collapsed after two minutes,** and we stopped it unchecked.
+
+| second | what happened |
+| --- | --- |
+| 3 to 27 | stores sent up to 16,000 segments a second again. That is probably the 10 MB lockfile, which every worker fetches once |
+| 81 to 86 | all 1,024 buckets of the table of changed keys doubled together, since keys spread evenly. Log entries fell from 300 a second to 22. The run before had slowed at the same second |
+| 39, 81 and 118 | each snapshot took 7 to 8 s of CPU, and slowed commits |
+| 122 | the leader stood still for a second |
+| from 123 | it got 350,000 to 860,000 calls a second in place of 105,000, grew to 23 GB, and landed almost nothing |
+
+**Workers mistook a slow leader for a gateway that was cut off.** After 300 ms without an answer, a worker asks other gateways for the head, and takes the first that replies.
+When the leader resumes they all reply together, so nearly every worker moved. It then dropped its old connection and sent every call again, while the leader still had the first copies.
+That kept the leader slow, and going back to its own gateway made a third copy. With 16 workers or fewer, nothing is relayed.
+
+A worker may still move, but its calls now stay where they are if the old way still reaches the leader. It asks for the head by both ways, and gives the old one 300 ms more than the new one took.
+Leaving a gateway that really is cut off takes that much longer. Leaving a dead one does not.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -40,23 +41,51 @@ func (l *Link) replace(failed *route) <-chan struct{} {
 		l.mutex.Unlock()
 		close(found)
 		if target.Client != failed.Client {
-			l.abandon(failed.Client)
+			l.abandon(failed, target)
 		}
 	}()
 	return found
 }
 
-// abandon moves the calls that wait on a former target. It may have just spoken and yet hear nothing, and then
-// it never got them. A store or sequencer has other business on that connection, and so waits for silence.
-func (l *Link) abandon(former *rpc.Client) {
+// abandon moves the calls that wait on a former target, unless that still reaches the leader. A leader that was only
+// slow has those calls already, and a second copy of each would slow it further.
+// A store or sequencer has other business on that connection, and so waits for silence.
+func (l *Link) abandon(former, next *route) {
 	onlyOurs := l.node.Role == identity.Worker || l.node.Role == identity.Gateway
-	deadline := time.Now().Add(3 * rpc.SilenceLimit)
-	for ; time.Now().Before(deadline) && l.target.Load().Client != former; time.Sleep(retryDelay) {
-		if onlyOurs || former.Silent() {
+	byFormer, byNext := former.probe(), next.probe()
+	// Counting steps, and only once the leader is known to answer, forgives its pauses and this node's.
+	for overdue := time.Duration(0); overdue < 3*rpc.SilenceLimit; time.Sleep(retryDelay) {
+		select {
+		case <-l.done:
+			return
+		default:
+		}
+		if byFormer.reached.Load() || l.target.Load().Client == former.Client {
+			return
+		}
+		if former.Silent() || onlyOurs && (byFormer.failed.Load() || overdue >= rpc.SilenceLimit) {
 			former.Reset()
 			return
 		}
+		if byNext.reached.Load() || byNext.failed.Load() {
+			overdue += retryDelay
+		}
 	}
+}
+
+// A probe is one request for the head. If it reached the leader, so did the calls that went that way before it.
+type probe struct{ reached, failed atomic.Bool }
+
+func (r *route) probe() *probe {
+	p := &probe{}
+	r.method().Go(r.Client, getHead, func(response *pb.Response, err error) {
+		if err == nil && response.Status != pb.Response_NOT_LEADER {
+			p.reached.Store(true)
+		} else {
+			p.failed.Store(true)
+		}
+	})
+	return p
 }
 
 // find asks every candidate for the head, over and over, and returns the first route that can give it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,11 +23,10 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// The gateway goes on answering pings, so its connection never fails.
-func TestARelayedWorkerLeavesAGatewayThatIsCutOffFromTheLeader(t *testing.T) {
+// relayedWorker returns a worker's link, once it goes through its own gateway of two. Each call goes to serve.
+func relayedWorker(t *testing.T, serve func(gateway string, request *pb.Request, answer func())) (l *Link, own string) {
 	authority := must(pki.NewAuthority())
 	config := &pb.Config{Epoch: 1, OmittedWorkers: directWorkers + 1}
-	var cutOff atomic.Value
 	var listeners []net.Listener
 	for _, name := range []string{"g1", "g2"} {
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -34,10 +34,8 @@ func TestARelayedWorkerLeavesAGatewayThatIsCutOffFromTheLeader(t *testing.T) {
 	}
 	for i, gateway := range config.Nodes {
 		server := rpc.NewServer(must(must(authority.Issue(gateway.Name, identity.Gateway, "")).Mutual()))
-		Sequence.HandleAsync(server, func(_ *pb.Request, reply func(*pb.Response, error)) {
-			if cutOff.Load() != gateway.Address {
-				reply(&pb.Response{Config: config}, nil)
-			}
+		Sequence.HandleAsync(server, func(request *pb.Request, reply func(*pb.Response, error)) {
+			serve(gateway.Address, request, func() { reply(&pb.Response{Config: config}, nil) })
 		})
 		go server.Serve(t.Context(), listeners[i])
 	}
@@ -45,20 +43,66 @@ func TestARelayedWorkerLeavesAGatewayThatIsCutOffFromTheLeader(t *testing.T) {
 		Member:      identity.Member{Name: "w", Role: identity.Worker},
 		Credentials: must(authority.Issue("w", identity.Worker, "")), Sequencers: []identity.Member{{Address: config.Nodes[0].Address}},
 	}, t.TempDir(), slog.New(slog.DiscardHandler)))
-	defer worker.Close()
+	t.Cleanup(func() { worker.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	l := Start(ctx, worker, func(beat *pb.Heartbeat) { beat.Ready = true })
+	t.Cleanup(cancel)
+	l = Start(ctx, worker, func(beat *pb.Heartbeat) { beat.Ready = true })
 	must(l.ConfigAtLeast(ctx, 1))
-	own := l.gateways()[0]
+	own = l.gateways()[0]
 	for l.Leader() != own && ctx.Err() == nil {
 		time.Sleep(retryDelay)
 	}
+	return l, own
+}
 
+// The gateway goes on answering pings, so its connection never fails.
+func TestARelayedWorkerLeavesAGatewayThatIsCutOffFromTheLeader(t *testing.T) {
+	var cutOff atomic.Value
+	l, own := relayedWorker(t, func(gateway string, _ *pb.Request, answer func()) {
+		if cutOff.Load() != gateway {
+			answer()
+		}
+	})
 	cutOff.Store(own)
-	start := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	if _, err := l.Call(ctx, getHead); err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("it moved in %v", time.Since(start))
+}
+
+// The leader stalls until the worker has turned to the other gateway.
+func TestASlowLeaderIsNotSentACallTwice(t *testing.T) {
+	var link atomic.Pointer[Link]
+	var mutex sync.Mutex
+	var held []func()
+	var copies int
+	var slow string
+	l, _ := relayedWorker(t, func(gateway string, request *pb.Request, answer func()) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if request.GetSubmit() != nil {
+			if copies++; copies == 1 {
+				slow = gateway
+			}
+		}
+		if gateway != slow {
+			answer()
+			return
+		}
+		held = append(held, answer)
+		if link.Load().Leader() != slow {
+			for _, answer := range held {
+				answer()
+			}
+			slow = ""
+		}
+	})
+	link.Store(l)
+	must(l.Call(t.Context(), &pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{}}}))
+	mutex.Lock()
+	defer mutex.Unlock()
+	if copies != 1 {
+		t.Fatalf("the leader got %d copies", copies)
+	}
 }
