@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 // Go initialises packages in an order that one careless import changes.
@@ -21,4 +25,20 @@ func TestAScriptedAgentStartsWithoutTheServersLibraries(t *testing.T) {
 			t.Errorf("only commands should initialise %s", library)
 		}
 	}
+}
+
+func TestTheSmallAgentRunsAScriptOnOneThread(t *testing.T) {
+	steps := script.Script{Steps: []script.Step{{Op: script.Add, Path: "count", Number: 2}, {Op: script.Hang}}}
+	dir := writeFiles(t, "script", string(steps.Encode()), "count", "40\n")
+	output, err := exec.Command("../cmd/scripted-agent/build.sh", filepath.Join(dir, "agent")).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c := up(t)
+	c.ok("import", dir)
+	c.sh(`GOMAXPROCS=1 ./agent <script &
+		until grep -q 42 count; do kill -0 $! && sleep 0.05 || exit; done
+		ls /proc/$!/task | wc -l >threads`)
+	c.prints("42\n", "cat", "count")
+	c.prints("1\n", "cat", "threads")
 }
