@@ -34,10 +34,6 @@ func keep[T any](a *arena, values []T) []T {
 	return kept
 }
 
-func keepString(a *arena, text string) string {
-	return unsafe.String(unsafe.SliceData(keep(a, []byte(text))), len(text))
-}
-
 func mapMemory(bytes int) ([]byte, error) {
 	memory, err := unix.Mmap(-1, 0, bytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 // therefore keeps to the rules of package syscall's own child: it does not allocate, grow its stack, write a
 // pointer or call anything that might. The linker checks the stack. Whatever can be decided beforehand is
 // decided by ordinary code, and arrives as a plan. Init keeps nothing of the launcher's memory but its arena and its
-// stack, so it must not read a global variable or a string constant either.
+// stack, so it must not read a global variable either.
 //
 // Between commands init keeps descriptors 0 to 2 closed. The kernel always gives out the lowest free number,
 // so that is where the furnishings are opened, and then where the program's standard streams arrive.
@@ -30,8 +30,6 @@ type initProcess struct {
 	arena, pageBytes uintptr
 	// password is what the seccomp filter knows init's calls by.
 	password uintptr
-	// These are texts to report.
-	forkFailure, execFailure string
 
 	// Init carries out detach, setUp and open once, furnish for new scratch space, and clear to be rid of it.
 	// Each program's process carries out enter.
@@ -206,7 +204,7 @@ func (n *initProcess) spawn() (pid int) {
 		n.execute()
 	}
 	if pid < 0 {
-		n.fail(n.forkFailure, syscall.Errno(-pid))
+		n.fail("fork: "+errnoMark, syscall.Errno(-pid))
 	}
 	// The environment may have held secrets. Giving pages back interrupts other CPUs, so the first is only wiped.
 	for word := uintptr(0); word*wordBytes < min(bytes, n.pageBytes); word++ {
@@ -235,7 +233,7 @@ func (n *initProcess) execute() {
 	for word := programsWord; n.start[word] != 0 && passedOver(errno); word++ {
 		errno = syscall.Errno(-call(unix.SYS_EXECVE, n.start[word], argv, env, 0, 0, 0))
 	}
-	n.fail(n.execFailure, errno)
+	n.fail(errnoMark, errno)
 }
 
 // passedOver reports whether a search of the PATH goes on after this error.

@@ -123,9 +123,6 @@ func newLauncher() (*launcher, error) {
 	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(launcherTimerSlack), 0, 0, 0); err != nil {
 		return nil, os.NewSyscallError("prctl", err)
 	}
-	if err := keepBinaryFromInits(); err != nil {
-		return nil, err
-	}
 	buffer, err := mapMemory(maxStartBytes)
 	if err != nil {
 		return nil, err

@@ -72,7 +72,8 @@ func (p *plan) renumber(from, to int) {
 // finish moves the steps into the arena.
 func (p *plan) finish() []step {
 	for i := range p.steps {
-		p.steps[i].failure = keepString(p.arena, p.steps[i].failure)
+		text := keep(p.arena, []byte(p.steps[i].failure))
+		p.steps[i].failure = unsafe.String(&text[0], len(text))
 	}
 	return keep(p.arena, p.steps)
 }

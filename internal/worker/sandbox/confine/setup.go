@@ -110,7 +110,6 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	n.devices, n.furnishings, n.start = features.Devices(), features.Furnishings(), start
 	n.arena, n.pageBytes, n.birth.cgroup = address(&a.memory[0]), uintptr(os.Getpagesize()), uintptr(inherited.birthplace)
 	n.detach, n.setUp, n.open, n.furnish = detach.finish(), setUp.finish(), open.finish(), furnish.finish()
-	n.forkFailure, n.execFailure = keepString(a, "fork: "+errnoMark), keepString(a, errnoMark)
 	n.skipInodes, n.listen = skip.finish(), listen.finish()
 	n.enter, n.clear = enter.finish(), remove.finish()
 	return n, err
