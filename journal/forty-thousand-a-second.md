@@ -71,3 +71,7 @@ That kept the leader slow, and going back to its own gateway made a third copy. 
 
 A worker may still move, but its calls now stay where they are if the old way still reaches the leader. It asks for the head by both ways, and gives the old one 300 ms more than the new one took.
 Leaving a gateway that really is cut off takes that much longer. Leaving a dead one does not.
+
+**One slow gateway slowed all of its workers.** Its host took 1.7 of its 4 cores. Between seconds 55 and 78, 57% of its sampled workers' commits took over 64 ms, against 6 to 14% elsewhere.
+Since moving now repeats no call, a worker can afford to choose. After a heartbeat of 50 ms it races its own gateway against the next in its order, and leaves after losing twice by 15 ms.
+A slow leader delays both alike.

@@ -133,6 +133,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	request := &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}, SlackUs: uint32(slack.Microseconds())}
+	sent := time.Now()
 	response, err := l.Call(ctx, request)
 	if err != nil {
 		l.node.SetHealth(node.Health{Note: join(l.whyUnheard(err), beat.Note), Stall: beat.Problem})
@@ -160,7 +161,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 		l.node.SetConfig(config)
 		close(l.view.Swap(&view{config, make(chan struct{})}).replaced)
 	}
-	l.tryOwnGateway()
+	l.chooseGateway(time.Since(sent))
 	l.connectAhead()
 	select {
 	case <-current.granted:

@@ -43,6 +43,7 @@ type Link struct {
 	use    atomic.Pointer[[]*pb.TenantUse]
 	told   map[string]uint64 // the CPU totals that the leader has, by tenant; only heartbeats use it
 	turn   uint64            // of connectAhead
+	choice relayChoice
 
 	workloads atomic.Pointer[pb.Workloads]
 

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
@@ -60,33 +58,42 @@ func (l *Link) abandon(former, next *route) {
 			return
 		default:
 		}
-		if byFormer.reached.Load() || l.target.Load().Client == former.Client {
+		if byFormer.reached() || l.target.Load().Client == former.Client {
 			return
 		}
 		if former.Silent() || onlyOurs && (byFormer.failed.Load() || overdue >= rpc.SilenceLimit) {
 			former.Reset()
 			return
 		}
-		if byNext.reached.Load() || byNext.failed.Load() {
+		if byNext.reached() || byNext.failed.Load() {
 			overdue += retryDelay
 		}
 	}
 }
 
 // A probe is one request for the head. If it reached the leader, so did the calls that went that way before it.
-type probe struct{ reached, failed atomic.Bool }
+type probe struct {
+	route  *route
+	answer atomic.Pointer[time.Duration] // how long that took
+	failed atomic.Bool
+}
 
 func (r *route) probe() *probe {
-	p := &probe{}
+	p, sent := &probe{route: r}, time.Now()
 	r.method().Go(r.Client, getHead, func(response *pb.Response, err error) {
 		if err == nil && response.Status != pb.Response_NOT_LEADER {
-			p.reached.Store(true)
+			p.answer.Store(new(time.Since(sent)))
 		} else {
 			p.failed.Store(true)
 		}
 	})
 	return p
 }
+
+func (p *probe) reached() bool { return p.answer.Load() != nil }
+
+// took is for a probe that has reached the leader.
+func (p *probe) took() time.Duration { return *p.answer.Load() }
 
 // find asks every candidate for the head, over and over, and returns the first route that can give it.
 func (l *Link) find() *route {
@@ -152,37 +159,6 @@ func (l *Link) candidates(searched time.Duration) []string {
 		return gateways[:1]
 	}
 	return []string{gateways[rand.IntN(len(gateways))]}
-}
-
-// tryOwnGateway moves a relayed worker to its own gateway, if it is elsewhere and that one reaches the leader.
-func (l *Link) tryOwnGateway() {
-	target, gateways := l.target.Load(), l.gateways()
-	if !l.relayed() || len(gateways) == 0 || target.Address() == gateways[0] || target.Sending() {
-		return
-	}
-	Sequence.Go(l.node.Peers.To(gateways[0]), getHead, func(response *pb.Response, err error) {
-		if err == nil && response.Status == pb.Response_OK {
-			l.replace(target)
-		}
-	})
-}
-
-// gateways returns the addresses of the live ones, in an order of this node's own. So workers spread
-// evenly whichever gateway came first, and few move when one comes or goes.
-func (l *Link) gateways() (addresses []string) {
-	for _, known := range l.Config().Nodes {
-		if known.Role == identity.Gateway && !known.Lost {
-			addresses = append(addresses, known.Address)
-		}
-	}
-	rank := func(address string) uint64 { return xxhash.Sum64String(l.node.Name + " " + address) }
-	slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
-	return addresses
-}
-
-// relayed reports whether this is one of so many workers that gateways must gather their calls for the leader.
-func (l *Link) relayed() bool {
-	return l.node.Role == identity.Worker && l.Config().OmittedWorkers > directWorkers
 }
 
 // watch looks for another target when this one falls silent, long before its connection is given up,
