@@ -108,7 +108,7 @@ func (b *Branch) findDraft(path string) (*entry, *merge.Draft, error) {
 		return e, merge.NewDraft(merge.Rule{Format: b.formatOf(path)}, rope.Rope{}), nil
 	}
 	draft, err := b.draftOf(b.fileOf(e))
-	if err != nil {
+	if err != nil && b.failure == nil { // the end of the attempt says nothing about the file
 		b.dependOn(e, nil)
 	}
 	return e, draft, err

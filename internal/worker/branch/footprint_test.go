@@ -1,8 +1,10 @@
 package branch_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -102,5 +104,28 @@ func TestAHoldOnAFileOfLinesCoversOnlyTheLinesAtStake(t *testing.T) {
 	}
 	if !holdsUp(t, path, rewritten(2), rewritten(3)) {
 		t.Error("a rewrite does not hold the line beside its own, which conflicts with it")
+	}
+}
+
+func TestAnAttemptThatIsStoppedInATypedCallLeavesNoNeedForTheWholeFile(t *testing.T) {
+	for name, call := range map[string]func(*branch.Branch) error{
+		"Entry":    func(b *branch.Branch) error { _, _, err := b.Entry("deps.lock", "a"); return err },
+		"SetEntry": setEntry("deps.lock", "a", "2"),
+		"SetLine":  func(b *branch.Branch) error { return b.SetLine("text", 0, "A") },
+	} {
+		w := workspace(t)
+		b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
+		must(t, look("Read", "n")(b))
+		land(t, w, write("n", "6"))
+		w.Pass(time.Second)
+		if err := call(b); !errors.Is(err, syscall.ESTALE) {
+			t.Fatalf("%s gave %v", name, err)
+		}
+		var footprint reservation.Footprint
+		b.Footprint(nil, footprint.Add)
+		reads := footprint.Encode().Reads
+		if slices.Contains(reads, keys.File("deps.lock")) || slices.Contains(reads, keys.File("text")) {
+			t.Errorf("after %s, the next attempt would hold the whole file", name)
+		}
 	}
 }
