@@ -33,7 +33,7 @@ func newBranchOpen() *cobra.Command {
 		Use:   "open",
 		Short: "Start a run that waits for commands, and print its id",
 		Long: `Start a run that waits for commands, and print its id. It has one sandbox, so processes and scratch files last
-between commands. If it is neither committed nor closed within --timeout, it is killed.`,
+between commands. It is killed once --timeout has passed since its last command started.`,
 		Example: `  id=$(branchyard branch open --timeout 30m)
   branchyard branch exec "$id" -- sed -i s/colour/color/ README.md
   branchyard branch commit "$id" -m 'Respell a word'`,
