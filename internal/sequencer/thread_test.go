@@ -134,7 +134,7 @@ func threadCPU() time.Duration {
 
 func digestOf(b *testing.B, state *ledger.State) [8]byte {
 	digest := sha256.New()
-	if _, err := state.Snapshot().WriteTo(digest); err != nil {
+	if _, err := state.SortedSnapshot().WriteTo(digest); err != nil {
 		b.Fatal(err)
 	}
 	return [8]byte(digest.Sum(nil))

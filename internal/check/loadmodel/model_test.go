@@ -56,8 +56,8 @@ func playChecked(t *testing.T, s settings, source trace.Source) *report {
 		t.Fatal(err)
 	}
 	var leading, following bytes.Buffer
-	_, _ = w.state.Snapshot().WriteTo(&leading)
-	_, _ = follower.Snapshot().WriteTo(&following)
+	_, _ = w.state.SortedSnapshot().WriteTo(&leading)
+	_, _ = follower.SortedSnapshot().WriteTo(&following)
 	if leading.Len() == 0 || !bytes.Equal(leading.Bytes(), following.Bytes()) {
 		t.Error("the follower's state differs from the leader's")
 	}

@@ -239,7 +239,7 @@ func TestASnapshotIsOfOneMoment(t *testing.T) {
 	c := newCluster(t, Options{})
 	a := c.start("a").holding(files("x"), nil)
 	c.start("b").submit(nil, create("d/y")).commits()
-	want, snapshot := encode(t, c.leader.state), c.leader.state.Snapshot()
+	want, snapshot := encode(t, c.leader.state), c.leader.state.SortedSnapshot()
 	a.submit(nil, create("d/x")).commits()
 	c.start("c").submit(nil, put("d/y")).commits()
 	var late bytes.Buffer

@@ -122,15 +122,38 @@ func (t *dirTable) freeze() *frozenDirs {
 	return &frozenDirs{t.parts, slices.Clone(t.unmerged)}
 }
 
-func (f *frozenDirs) counts() map[string]int64 {
-	counts := map[string]int64{}
-	for _, part := range &f.parts {
-		maps.Copy(counts, part)
-	}
+type dirCount struct {
+	dir   string
+	names int64
+}
+
+// all yields each directory that has any names, in no order.
+func (f *frozenDirs) all(yield func(dirCount) bool) {
+	gains := map[string]int64{}
 	for _, plan := range f.unmerged {
 		for _, c := range plan.changes[plan.merged:] {
-			addCount(counts, c.dir, c.gain)
+			addCount(gains, c.dir, c.gain)
 		}
 	}
-	return counts
+	for _, part := range &f.parts {
+		for dir, names := range part {
+			names += gains[dir]
+			delete(gains, dir)
+			if names != 0 && !yield(dirCount{dir, names}) {
+				return
+			}
+		}
+	}
+	for dir, names := range gains {
+		if !yield(dirCount{dir, names}) {
+			return
+		}
+	}
+}
+
+func (f *frozenDirs) count() (count int) {
+	for range f.all {
+		count++
+	}
+	return count
 }

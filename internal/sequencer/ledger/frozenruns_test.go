@@ -24,7 +24,7 @@ func TestASnapshotIsUnchangedByWhatRunsDoWhileItIsWritten(t *testing.T) {
 		func(a *agent, path string) { a.began(a.retry(path, nil, nil)) },
 		func(a *agent, path string) { a.submit(nil, create(path+"/file")).commits(); c.start("after " + path) },
 	} {
-		want, snapshot := encode(t, c.leader.state), c.leader.state.Snapshot()
+		want, snapshot := encode(t, c.leader.state), c.leader.state.SortedSnapshot()
 		var writing sync.WaitGroup
 		for i, a := range agents {
 			if i == len(agents)/2 {

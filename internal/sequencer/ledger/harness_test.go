@@ -37,7 +37,7 @@ func newCluster(t testing.TB, options Options) *cluster {
 
 func encode(t testing.TB, s *State) []byte {
 	var saved bytes.Buffer
-	if n, err := s.Snapshot().WriteTo(&saved); err != nil || n != int64(saved.Len()) {
+	if n, err := s.SortedSnapshot().WriteTo(&saved); err != nil || n != int64(saved.Len()) {
 		t.Fatalf("writing a snapshot of %d bytes: %d, %v", saved.Len(), n, err)
 	}
 	return saved.Bytes()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/workspace/edit"
@@ -16,10 +17,14 @@ import (
 
 // snapshotFormat starts every snapshot. Then come a LedgerSnapshot and five counted lists: RunSnapshots,
 // directories, edited files, changed keys and ended ids. Numbers take 8 bytes, and a length precedes
-// anything else. Lists are sorted, so equal states give equal bytes.
+// anything else. Directories, keys and ids may come in any order.
 const snapshotFormat = "branchyard ledger 1\n"
 
+// sortedItems is the longest list that Snapshot sorts. Sorting millions would take seconds, and a copy of them all.
+const sortedItems = 1 << 16
+
 type snapshot struct {
+	sortedItems    int
 	header         *pb.LedgerSnapshot
 	runs           *frozenRuns
 	dirs           *frozenDirs
@@ -31,7 +36,12 @@ type snapshot struct {
 // Snapshot captures the state as of Index. It copies none of the large tables.
 // The result may be written once, from another goroutine, while the state goes on changing.
 // A leader's may be written only after all that it had decided is sealed.
-func (s *State) Snapshot() io.WriterTo {
+func (s *State) Snapshot() io.WriterTo { return s.snapshot(sortedItems) }
+
+// SortedSnapshot is Snapshot for comparing states: equal ones give equal bytes, however large they are.
+func (s *State) SortedSnapshot() io.WriterTo { return s.snapshot(math.MaxInt) }
+
+func (s *State) snapshot(sortedItems int) *snapshot {
 	header := &pb.LedgerSnapshot{
 		Index: s.index, DataIndex: s.dataIndex, Head: s.head, NextSerial: s.runs.nextSerial,
 		Marks: s.marks, Config: s.config, Removed: s.config.Trust.GetRemoved(), Fenced: s.fenced,
@@ -43,7 +53,7 @@ func (s *State) Snapshot() io.WriterTo {
 	snap := &snapshot{
 		header: header, runs: s.runs.freeze(), dirs: s.dirs.freeze(),
 		edited: make(map[string]edit.Snapshot, len(s.edited)), changed: s.changed.freeze(s.head), ended: s.ended.freeze(s.index),
-		newest: s.newest,
+		newest: s.newest, sortedItems: sortedItems,
 	}
 	for path, file := range s.edited {
 		snap.edited[path] = file.Snapshot()
@@ -80,27 +90,41 @@ func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
 		saved.Accepted, saved.Fork = r.accepted, r.fork
 		e.message(saved)
 	}
-	dirs := snap.dirs.counts()
-	e.number(uint64(len(dirs)))
-	for _, dir := range slices.Sorted(maps.Keys(dirs)) {
-		e.bytes([]byte(dir))
-		e.number(uint64(dirs[dir]))
-	}
+	snap.writeDirs(e)
 	e.number(uint64(len(snap.edited)))
 	for _, path := range slices.Sorted(maps.Keys(snap.edited)) {
 		e.bytes([]byte(path))
 		e.number(0) // up to release 0.3, the file's time
 		e.bytes(snap.edited[path].Encode())
 	}
-	for _, table := range []*frozenTable{snap.changed, snap.ended} {
-		slots := table.sorted()
-		e.number(uint64(len(slots)))
-		for _, s := range slots {
-			e.number(s.key)
-			e.number(s.version)
-		}
-	}
+	snap.writeTable(e, snap.changed)
+	snap.writeTable(e, snap.ended)
 	return e.written, errors.Join(e.err, e.w.Flush())
+}
+
+func (snap *snapshot) writeDirs(e *encoder) {
+	count, dirs := snap.dirs.count(), snap.dirs.all
+	if count <= snap.sortedItems {
+		dirs = slices.Values(slices.SortedFunc(dirs, func(a, b dirCount) int { return cmp.Compare(a.dir, b.dir) }))
+	}
+	e.number(uint64(count))
+	for d := range dirs {
+		e.number(uint64(len(d.dir)))
+		e.write(append(e.w.AvailableBuffer(), d.dir...))
+		e.number(uint64(d.names))
+	}
+}
+
+func (snap *snapshot) writeTable(e *encoder, table *frozenTable) {
+	count, entries := table.count(), table.all
+	if count <= snap.sortedItems {
+		entries = slices.Values(slices.SortedFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) }))
+	}
+	e.number(uint64(count))
+	order := binary.LittleEndian
+	for next := range entries {
+		e.write(order.AppendUint64(order.AppendUint64(e.w.AvailableBuffer(), next.key), next.version))
+	}
 }
 
 // Restore reads what Snapshot wrote. It may read past the snapshot's end. The caller checks for damage.
@@ -175,6 +199,7 @@ func (s *State) restoreRun(saved *pb.RunSnapshot) error {
 // An encoder leaves write errors to its writer, which keeps the first for Flush.
 type encoder struct {
 	w       *bufio.Writer
+	scratch []byte
 	written int64
 	err     error
 }
@@ -193,10 +218,17 @@ func (e *encoder) bytes(b []byte) {
 	e.write(b)
 }
 
-func (e *encoder) message(m interface{ MarshalVT() ([]byte, error) }) {
-	encoded, err := m.MarshalVT()
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (e *encoder) message(m encodable) {
+	size := m.SizeVT()
+	e.scratch = slices.Grow(e.scratch[:0], size)[:size]
+	_, err := m.MarshalToSizedBufferVT(e.scratch)
 	e.err = errors.Join(e.err, err)
-	e.bytes(encoded)
+	e.bytes(e.scratch)
 }
 
 // A decoder returns zero values after its first error.

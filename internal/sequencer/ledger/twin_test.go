@@ -72,7 +72,7 @@ func (w *twin) flush(index uint64, batch *pb.Batch, replies []Reply, other *Stat
 	state := w.leader.state
 	next := comparison{got: w.leader.Decide(index), want: w.encode(batch, replies)}
 	if w.random.IntN(500) == 0 {
-		next.snapshot, next.wantedSnapshotBytes = state.Snapshot(), encode(w, other)
+		next.snapshot, next.wantedSnapshotBytes = state.SortedSnapshot(), encode(w, other)
 	}
 	w.unsealed = append(w.unsealed, next)
 	if w.random.IntN(20) == 0 {

@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-	"math/bits"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,7 +20,7 @@ const bucketBits, sampledSlots = 10, 1 << 16
 // rebuilt without what has been forgotten, so forgetting needs no pass of its own and no step is long. The old
 // bucket is left as it was, for readers that still have it.
 type versionTable struct {
-	buckets [1 << bucketBits]atomic.Pointer[[]slot] // each has a power of two of slots, or is nil
+	buckets [1 << bucketBits]atomic.Pointer[[]slot] // nil until one has a key
 	// through counts the changes that are in the table. A reader that loads it first is sure to find them all.
 	through atomic.Uint64
 	// attached has changes that count in through, and that the buckets may lack.
@@ -69,6 +66,21 @@ func (t *versionTable) catchUp() {
 
 func bucketOf(hash uint64) int { return int(hash >> (64 - bucketBits)) }
 
+// homeOf returns where the search for a hash begins.
+func homeOf(slots []slot, hash uint64) int {
+	return int(uint64(uint32(hash)) * uint64(len(slots)) >> 32)
+}
+
+// bucketSize returns how many slots a bucket gets for some keys. Buckets gain keys at the same rate, so with equal
+// sizes all would fill at once. Each therefore doubles from a size of its own, and rebuilds are spread evenly.
+func bucketSize(bucket, keys int) int {
+	scaled := 1<<bucketBits + bucket
+	for scaled>>bucketBits < 2*keys+4 {
+		scaled *= 2
+	}
+	return scaled >> bucketBits
+}
+
 func (t *versionTable) slots(bucket int) []slot {
 	if slots := t.buckets[bucket].Load(); slots != nil {
 		return *slots
@@ -89,9 +101,11 @@ func (t *versionTable) get(key uint64) uint64 {
 
 // find returns the key's slot and version, or the empty slot where it would go.
 func find(slots []slot, hash, key uint64) (*slot, uint64) {
-	mask := uint64(len(slots) - 1)
-	for i := hash; ; i++ {
-		s := &slots[i&mask]
+	for i := homeOf(slots, hash); ; i++ {
+		if i == len(slots) {
+			i = 0
+		}
+		s := &slots[i]
 		version := s.version.Load()
 		if version == 0 || s.key == key {
 			return s, version
@@ -104,8 +118,7 @@ func (t *versionTable) lines(lines prefetch.List, wanted ...uint64) prefetch.Lis
 	for _, key := range wanted {
 		hash := keys.Spread(key)
 		if slots := t.slots(bucketOf(hash)); len(slots) > 0 {
-			home := hash & uint64(len(slots)-1)
-			lines = prefetch.AddSlice(lines, firstFew(slots[home:], slotsPerLine))
+			lines = prefetch.AddSlice(lines, firstFew(slots[homeOf(slots, hash):], slotsPerLine))
 		}
 	}
 	return lines
@@ -161,9 +174,7 @@ func (t *versionTable) set(key, version uint64) {
 		t.used[bucket]++
 	}
 	for _, f := range t.frozen {
-		if f.covers(previous) {
-			f.overwritten = append(f.overwritten, entry{key, previous})
-		}
+		f.noteOverwrite(bucket, slots, entry{key, previous})
 	}
 	s.version.Store(version)
 }
@@ -171,7 +182,7 @@ func (t *versionTable) set(key, version uint64) {
 func (t *versionTable) rebuild(bucket int) []slot {
 	old := t.slots(bucket)
 	kept := countAbove(old, t.forgotten)
-	slots := make([]slot, 1<<bits.Len(uint(2*kept+4)))
+	slots := make([]slot, bucketSize(bucket, kept))
 	for i := range old {
 		if version := old[i].version.Load(); version > t.forgotten {
 			s, _ := find(slots, keys.Spread(old[i].key), old[i].key)
@@ -202,54 +213,4 @@ func (t *versionTable) countAfter(position uint64) int {
 		count += countAbove(slots, position)
 	}
 	return count * len(t.buckets) / buckets
-}
-
-// A frozenTable is a table as it was at one position. It copies nothing: it shares the table's buckets, and until it
-// has been read, the table tells it of each entry that it overwrites.
-type frozenTable struct {
-	table               *versionTable
-	forgotten, position uint64
-
-	// Guarded by the table's writeMutex.
-	buckets     [1 << bucketBits][]slot
-	overwritten []entry
-}
-
-func (f *frozenTable) covers(version uint64) bool {
-	return version > f.forgotten && version <= f.position
-}
-
-// freeze takes effect after the jobs that are queued. Later ones must set only later positions.
-func (t *versionTable) freeze(forgotten, position uint64) *frozenTable {
-	f := &frozenTable{table: t, forgotten: forgotten, position: position}
-	t.enqueue(func() {
-		for len(t.attachedBulks()) > 0 {
-			t.merge()
-		}
-		for i := range f.buckets {
-			f.buckets[i] = t.slots(i)
-		}
-		t.frozen = append(t.frozen, f)
-	})
-	return f
-}
-
-// sorted returns what was remembered, in an order that depends on nothing else. Any thread may call it, once.
-func (f *frozenTable) sorted() []entry {
-	t := f.table
-	t.catchUp()
-	all := make([]entry, 0, t.countAfter(f.forgotten)*9/8)
-	for _, slots := range &f.buckets {
-		for i := range slots {
-			if version := slots[i].version.Load(); f.covers(version) {
-				all = append(all, entry{slots[i].key, version})
-			}
-		}
-	}
-	t.writeMutex.Lock()
-	t.frozen = slices.DeleteFunc(t.frozen, func(other *frozenTable) bool { return other == f })
-	t.writeMutex.Unlock()
-	all = append(all, f.overwritten...)
-	slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
-	return slices.Compact(all)
 }

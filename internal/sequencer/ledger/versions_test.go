@@ -153,7 +153,8 @@ func TestAFrozenTableIsUnchangedByLaterWrites(t *testing.T) {
 			write(later)
 			var writer sync.WaitGroup
 			writer.Go(func() { write(later) })
-			entries := frozen.sorted()
+			same(t, frozen.count(), len(then))
+			entries := slices.Collect(frozen.all)
 			writer.Wait()
 			copied := map[uint64]uint64{}
 			for _, e := range entries {

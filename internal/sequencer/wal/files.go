@@ -92,6 +92,7 @@ const syncStep = 4 << 20
 type syncingWriter struct {
 	file     vfs.File
 	unsynced int
+	scratch  []byte
 }
 
 func (w *syncingWriter) Write(data []byte) (written int, err error) {
@@ -102,7 +103,8 @@ func (w *syncingWriter) Write(data []byte) (written int, err error) {
 			}
 			w.unsynced = 0
 		}
-		n, err := w.file.Write(bytes.Clone(part)) // a vfs.File may change what it is given
+		w.scratch = append(w.scratch[:0], part...) // a vfs.File may change what it is given
+		n, err := w.file.Write(w.scratch)
 		written += n
 		w.unsynced += n
 		if err != nil {
