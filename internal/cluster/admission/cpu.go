@@ -69,9 +69,9 @@ func (c *Controller) chargeCPU(l *line, total time.Duration) {
 	a := &l.cpu
 	used := max(total-a.used, 0)
 	a.cores += gain * (float64(used)/float64(TickInterval) - a.cores)
+	c.serveCPU(l, float64(used))
 	work := l.work.Add(int64(used))
 	cost := float64(work - a.charged)
-	c.serve(&l.service.work, &c.level.work, cost/l.weight)
 	if l.flows[commits].tag < c.gates[commits].now {
 		cost *= discount
 	}

@@ -102,7 +102,7 @@ func (t *Ticket) Commit(cost float64, turn func()) bool {
 	again := t.submitted
 	if t.commitCost, t.submitted = cost, true; !again {
 		l.work.Add(int64(cost * float64(unitWork)))
-		c.serve(&l.service.commits, &c.level.commits, cost/l.weight)
+		c.serveCommit(l, cost)
 	}
 	switch {
 	case again: // its searches have been followed to the head, and would fall behind

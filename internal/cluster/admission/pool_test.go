@@ -11,24 +11,25 @@ type sleeper struct {
 	tenant string
 	runs   int
 	sleep  time.Duration
-	work   time.Duration
+	cpu    time.Duration
 }
 
 // sleep plays sleepers for some time. It leaves their runs under way.
 func (m *model) sleep(duration time.Duration, sleepers ...sleeper) {
-	work := map[string]time.Duration{}
+	cpu := map[string]time.Duration{}
 	for range duration / TickInterval {
 		for _, s := range sleepers {
 			m.offerAs(Offer{Tenant: s.tenant, Sandbox: true}, s.runs-m.line(s.tenant).runs, s.sleep)
-			work[s.tenant] = s.work
+			cpu[s.tenant] = s.cpu
 		}
-		m.ShareCPU(func(string) time.Duration { return 0 })
+		m.ShareCPU(func(tenant string) time.Duration { return time.Duration(m.done[tenant]) * cpu[tenant] })
 		m.Tick()
 		for _, run := range slices.Clone(m.queue) {
 			if time.Duration(m.ticks-run.started)*TickInterval >= run.cost {
 				m.queue = slices.DeleteFunc(m.queue, func(other *modelRun) bool { return other == run })
 				m.done[run.tenant]++
-				run.ticket.Charge(work[run.tenant])
+				run.ticket.Charge(5 * time.Millisecond)
+				run.ticket.Computed(cpu[run.tenant])
 				run.ticket.Commit(1, func() {})
 				run.ticket.Done()
 			}
