@@ -128,7 +128,9 @@ func (c *checker) attempts(r *run, d *fairness.Run, start time.Time) (work []fai
 			work = append(work, fairness.Work{From: max(to-d.Own, d.Arrived), To: to, CPU: each, Lost: fairness.ToOwnTenant})
 		}
 	}
-	return append(work, fairness.Work{From: exited - (exited-d.Started)/count, To: exited, CPU: each})
+	// A request that was sent again has waited for longer than its receipt says, but used no CPU before it was accepted.
+	began := min(max(d.Started, r.accepted().Sub(start)), exited)
+	return append(work, fairness.Work{From: exited - (exited-began)/count, To: exited, CPU: each})
 }
 
 // spinning takes a spinning agent's use from the kernel's counts that it printed, and not from its receipt.
