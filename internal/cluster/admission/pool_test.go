@@ -63,12 +63,15 @@ func TestSandboxesReturnToCapacityOnceATenantIsAlone(t *testing.T) {
 	}
 }
 
-func TestATenantThatFallsShortLeavesSandboxesForNewcomers(t *testing.T) {
-	m := newModel(false)
-	m.sleep(10*time.Second, sleeper{"quick", 2, 100 * time.Millisecond, time.Millisecond}, sleeper{"hung", 30, time.Hour, 0})
-	m.SetWeight("new", 100)
-	m.offerAs(Offer{Tenant: "new", Sandbox: true}, 6, 0)
-	if m.started("hung") < 14 || m.started("hung") > 16 || m.started("new") != 6 {
-		t.Errorf("%d runs hang, and %d of the newcomer's have started", m.started("hung"), m.started("new"))
+func TestATenantThatFallsShortLeavesAnIdleTenantItsPart(t *testing.T) {
+	for weight, part := range map[uint32]int{1: 2, 9: 6} {
+		m := newModel(false)
+		m.SetWeight("idle", weight)
+		quick, hung := sleeper{"quick", 2, 100 * time.Millisecond, time.Millisecond}, sleeper{"hung", 30, time.Hour, 0}
+		m.sleep(10*time.Second, quick, hung)
+		m.offerAs(Offer{Tenant: "idle", Sandbox: true}, part, 0)
+		if m.started("hung") < 24-2-part || m.started("idle") != part {
+			t.Errorf("weight %d: %d runs hang, and %d of its own have started", weight, m.started("hung"), m.started("idle"))
+		}
 	}
 }
