@@ -54,12 +54,27 @@ func testRenewal(t *testing.T, scratchBytes uint64) {
 	runner := newRunner(t, Options{})
 	const look = `find /tmp "$HOME" /dev/shm/ "$BRANCHYARD_SOCKET" -newermt 2001-01-01 -printf '%p %m '; branchyard dial unix "$BRANCHYARD_SOCKET"`
 	_, fresh := run(t, runner, shell(look))
-	renewedSince := func(id string) bool { return scratchID(t, runner) != id || longestIdle(runner).exited.UsedTemporary }
+	// A reset of folders on the disk shows in their times of change.
+	identify := func() string {
+		id := scratchID(t, runner)
+		for _, folder := range confine.TemporaryFolders {
+			var status unix.Stat_t
+			if err := unix.Stat(longestIdle(runner).root()+folder, &status); err != nil {
+				t.Fatal(err)
+			}
+			id += fmt.Sprint("\n", status.Ctim)
+		}
+		return id
+	}
+	renewedSince := func(id string) bool {
+		then, now := strings.Split(id, "\n"), strings.Split(identify(), "\n")
+		return now[0] != then[0] || now[1] != then[1] && now[2] != then[2] // each change below is to one folder
+	}
 	for _, change := range []string{
 		`touch /tmp/a`, `mkdir "$HOME/a"`, `ln -s a /dev/shm/a`, `touch /tmp/a; rm /tmp/a`, `chmod 0 /tmp`, `touch -d @5 "$HOME"`,
 		`chmod 0 "$BRANCHYARD_SOCKET"`, `branchyard label /dev/shm/`,
 	} {
-		before := scratchID(t, runner)
+		before := identify()
 		expect(t, runner, shell(look), fresh)
 		if renewedSince(before) {
 			t.Fatal("looking at the scratch space had it renewed")

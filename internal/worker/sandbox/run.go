@@ -26,8 +26,7 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	}
 
 	result, err := s.execute(ctx, command, streams.remote)
-	if s.temporary != nil && (err != nil || s.exited.UsedTemporary) {
-		s.temporary.MarkUsed()
+	if s.temporary != nil {
 		result.ScratchFull = s.temporary.Check()
 	}
 	if err != nil {
@@ -90,8 +89,7 @@ func (s *sandbox) await(ctx context.Context) (result Result, err error) {
 	})
 	var listener []int
 	if s.exited, listener, err = s.control.Receive(0); len(listener) > 0 {
-		s.hasHeldCalls.Store(true)
-		if s.heldCalls, err = paceAllocations(listener[0], s.pace, &s.allocated); err == nil {
+		if s.heldCalls, err = serveHeldCalls(listener[0], s.decide); err == nil {
 			s.exited, _, err = s.control.Receive(0)
 		}
 	}

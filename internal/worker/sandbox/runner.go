@@ -83,6 +83,8 @@ func NewRunner(options Options) (*Runner, error) {
 	}
 	if err := r.disk.Unavailable(); err != nil {
 		r.log.Info("runs' temporary files are in memory, and may take half of a run's limit on it", "why", err)
+	} else if err := r.disk.NoAutomount(); err != nil {
+		r.log.Info("sandboxes start more slowly, since each needs its scratch volume from the start", "why", err)
 	}
 	r.packagedSettings = sync.OnceValue(r.copyPackagedSettings)
 	r.sweeper.Go(func() { r.packagedSettings() })

@@ -50,12 +50,12 @@ type sandbox struct {
 	// device is nil in a sandbox that has no mount.
 	device    *mount.Device
 	arguments arguments
-	// heldCalls is nil until a program has called fallocate or sendmsg.
+	// heldCalls is nil until a program has made a call that the seccomp filter holds.
 	heldCalls *os.File
-	// hasHeldCalls is set before the first of those calls goes on.
-	hasHeldCalls atomic.Bool
-	pace         *allocationPace
-	allocated    atomic.Int64
+	// sentOrAllocated is set before its first sendmsg or fallocate goes on.
+	sentOrAllocated atomic.Bool
+	pace            *allocationPace
+	allocated       atomic.Int64
 	// sockets are in the order of the Ready message.
 	sockets   []*listeningSocket
 	expiresAt time.Time
@@ -65,7 +65,7 @@ type sandbox struct {
 	// cpuAtExit is what it had used when the last one ended, or zero.
 	cpuAtExit time.Duration
 	// temporary is nil if all of its scratch space is in memory.
-	temporary *tempdisk.Volume
+	temporary *tempdisk.Folders
 	disk      *tempdisk.Disk
 	// files lends descriptors to its connections.
 	files *pool
@@ -124,7 +124,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		return nil, s.explain(err)
 	}
 	if s.temporary != nil {
-		s.temporary.HandOver(s.root())
+		s.temporary.HandOver(&tempdisk.Sandbox{Root: s.root(), WithInit: s.init.call})
 	}
 	if now, err := os.Stat(setup.Cache); err != nil || !os.SameFile(now, s.cache) {
 		s.cache = nil // it may have mounted either, so no command will take it
@@ -235,7 +235,7 @@ func (s *sandbox) clean() (err error) {
 }
 
 func (s *sandbox) mayHaveSentDescriptors() bool {
-	return s.hasHeldCalls.Load() || !s.setup.HoldAllocations
+	return s.sentOrAllocated.Load() || !s.setup.HoldAllocations
 }
 
 func (s *sandbox) awaitReady() error {

@@ -18,23 +18,30 @@ func (s *sandbox) makeTemporary(disk *tempdisk.Disk) (err error) {
 	if s.setup.ScratchBytes == s.shape.limits.ScratchBytes || disk.Unavailable() != nil {
 		return nil //nolint:nilerr // the tmpfs serves instead
 	}
-	if s.temporary, err = disk.Take(s.shape.limits.ScratchBytes); err == nil {
+	if s.temporary, err = disk.NewFolders(s.shape.tenant, s.shape.limits.ScratchBytes); err == nil {
 		s.setup.Volume = s.temporary.Mount()
 	}
 	return err
 }
 
+// mountTemporary comes before a call that might reach the temporary folders without their automount noticing.
+func (s *sandbox) mountTemporary() {
+	if s.temporary != nil {
+		_ = s.temporary.MountVolume() // the command's result will have the failure
+	}
+}
+
 // dropTemporary gives up the temporary folders of a sandbox that is gone.
 func (s *sandbox) dropTemporary() {
 	if s.temporary != nil {
-		s.disk.Release(s.temporary, s.shape.tenant, s.mayHaveSentDescriptors())
+		s.temporary.Release(s.mayHaveSentDescriptors())
 	}
 }
 
 // watchTemporary has stop called if the command's files take too much of the disk, until unwatch is called.
 func (s *sandbox) watchTemporary(stop func(why error)) (unwatch func()) {
 	return s.disk.Watch(&tempdisk.User{
-		Tenant: s.shape.tenant, Volume: s.temporary, Root: s.root(), Stop: stop, Allocated: s.allocated.Load,
+		Tenant: s.shape.tenant, Folders: s.temporary, Root: s.root(), Stop: stop, Allocated: s.allocated.Load,
 	})
 }
 

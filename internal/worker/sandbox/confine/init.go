@@ -34,9 +34,7 @@ type initProcess struct {
 	// Init carries out detach, setUp and open once, furnish for new scratch space, and clear to be rid of it.
 	// Each program's process carries out enter.
 	detach, setUp, open, furnish, enter, clear []step
-	scratch, temporary, namespaces             probe
-	// knowsTemporary is false while the worker may have reset the temporary folders.
-	knowsTemporary bool
+	scratch, namespaces                        probe
 	// These follow furnish. The launcher cuts skipInodes to a new length for each init.
 	skipInodes, listen []step
 
@@ -132,14 +130,7 @@ func (n *initProcess) live() {
 			if n.length == stopBytes {
 				continue // its command had ended by itself
 			}
-			if !n.knowsTemporary {
-				// This fails if they hold the files of a program that is starting again, and so will the next probe.
-				_, _ = perform(n.temporary.steps)
-				n.temporary.keepAnswers()
-			}
 			n.reap(n.spawn())
-			n.report.usedTemporary = n.temporary.changed()
-			n.knowsTemporary = !n.report.usedTemporary
 			n.report.usedScratch, n.report.usedNamespaces = n.scratch.changed(), n.namespaces.changed()
 			n.send(0, "")
 			// Only now, or the end of each pipe would wake the worker too.

@@ -45,7 +45,8 @@ type Setup struct {
 // Features is the part of a Setup that names no path.
 type Features struct {
 	Mount, Proxy bool
-	// HoldAllocations has each fallocate and sendmsg wait for the worker. Otherwise fallocate is not supported.
+	// HoldAllocations has fallocate, sendmsg and the calls that bypass an automount wait for the worker.
+	// Otherwise fallocate is not supported.
 	HoldAllocations bool
 	// ScratchBytes bounds the scratch space that is in memory.
 	ScratchBytes uint64
@@ -138,8 +139,6 @@ type Report struct {
 	CPU    time.Duration
 	// UsedScratch says that the next command needs new scratch space, and UsedNamespaces that it needs a new sandbox.
 	UsedScratch, UsedNamespaces bool
-	// UsedTemporary says that the worker must reset the temporary folders on its disk.
-	UsedTemporary bool
 }
 
 // A report of a failure is followed by its text, in which errnoMark stands for the errno's.
@@ -150,7 +149,7 @@ type rawReport struct {
 	errno, status               uint32
 	cpu                         time.Duration
 	usedScratch, usedNamespaces bool
-	holding, usedTemporary      bool
+	holding, _                  bool
 }
 
 const rawReportBytes = 20
@@ -182,7 +181,7 @@ func (c Channel) Receive(count int) (Report, []int, error) {
 		err = fmt.Errorf("the worker cannot take a sandbox's descriptors: %w", syscall.EMFILE)
 	default:
 		status, cpu := binary.NativeEndian.Uint32(body[4:]), binary.NativeEndian.Uint64(body[8:])
-		return Report{syscall.WaitStatus(status), time.Duration(cpu), body[16] != 0, body[17] != 0, body[19] != 0}, fds, nil
+		return Report{syscall.WaitStatus(status), time.Duration(cpu), body[16] != 0, body[17] != 0}, fds, nil
 	}
 	CloseAll(fds...)
 	return Report{}, nil, err

@@ -14,21 +14,18 @@ import (
 type probe struct {
 	steps     []step
 	now, then []uint64
-	// ignored marks the words that may differ.
-	ignored []bool
 }
 
 // A prober plans a probe.
 type prober struct {
 	plan
 	answers []uint64
-	ignored []bool
 	used    int
 }
 
 func newProber(a *arena, bytes int) *prober {
 	words := bytes / wordBytes
-	return &prober{plan: plan{arena: a}, answers: keep(a, make([]uint64, words)), ignored: make([]bool, words)}
+	return &prober{plan: plan{arena: a}, answers: keep(a, make([]uint64, words))}
 }
 
 // room returns the address for an answer of some bytes.
@@ -39,13 +36,10 @@ func (p *prober) room(bytes int) uintptr {
 }
 
 func (p *prober) finish() probe {
-	return probe{p.plan.finish(), p.answers[:p.used], keep(p.arena, p.answers[:p.used]), keep(p.arena, p.ignored)}
+	return probe{p.plan.finish(), p.answers[:p.used], keep(p.arena, p.answers[:p.used])}
 }
 
-// stat leaves out the time of access, which a disk moves at a mere look.
 func (p *prober) stat(folder int, path string) {
-	accessed := p.used + int(unsafe.Offsetof(unix.Statx_t{}.Atime))/wordBytes
-	p.ignored[accessed], p.ignored[accessed+1] = true, true
 	p.add("stat "+path, unix.SYS_STATX, folder, path, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS,
 		p.room(int(unsafe.Sizeof(unix.Statx_t{}))))
 }
@@ -68,20 +62,6 @@ func probeScratch(a *arena, onDisk bool) probe {
 	}
 	for _, path := range paths {
 		p.describe(path)
-	}
-	return p.finish()
-}
-
-// probeTemporary sees any change to the temporary folders that are on the disk, where a folder's size counts nothing.
-func probeTemporary(a *arena, own *ownDescriptors) probe {
-	p := newProber(a, 768)
-	for i, fd := range own.temporary {
-		const dotsBytes = 48 // the entries of "." and ".."
-		p.describe(TemporaryFolders[i])
-		p.add("rewind a temporary folder", unix.SYS_LSEEK, fd, 0, unix.SEEK_SET)
-		dots := p.room(dotsBytes)
-		p.add("list a temporary folder", unix.SYS_GETDENTS64, fd, dots, dotsBytes)
-		p.add("find a temporary folder empty", unix.SYS_GETDENTS64, fd, dots, 1) // a third name would not fit
 	}
 	return p.finish()
 }
@@ -116,10 +96,6 @@ func (p *plan) openProbed(own *ownDescriptors) {
 	p.add("open the message queues", unix.SYS_FSCONFIG, 0, unix.FSCONFIG_CMD_CREATE)
 	p.add("open the message queues", unix.SYS_FSMOUNT, 0, 0, 0)
 	p.renumber(1, own.queues)
-	for i, fd := range own.temporary {
-		p.add("open "+TemporaryFolders[i], unix.SYS_OPENAT, unix.AT_FDCWD, TemporaryFolders[i], unix.O_RDONLY)
-		p.renumber(0, fd)
-	}
 }
 
 // remember makes the answers of now the ones to compare with.
@@ -146,7 +122,7 @@ func (p *probe) changed() bool {
 		return true
 	}
 	for i, word := range p.now {
-		if word != p.then[i] && !p.ignored[i] {
+		if word != p.then[i] {
 			return true
 		}
 	}

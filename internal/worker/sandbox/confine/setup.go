@@ -54,8 +54,6 @@ func opened(fds []int) []int {
 // ownDescriptors are those that an init opens and keeps. Their numbers are above all that it inherits.
 type ownDescriptors struct {
 	children, interfaces, queues, listener int
-	// temporary has the temporary folders, if they are on the disk.
-	temporary []int
 }
 
 // planInit plans a sandbox's whole life.
@@ -66,10 +64,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	}
 	needed := opened(append(inherited.used(), inherited.socket, inherited.volume))
 	last := slices.Max(needed)
-	own := &ownDescriptors{last + 1, last + 2, last + 3, last + 4, nil}
-	if inherited.onDisk() {
-		own.temporary = []int{last + 5, last + 6}
-	}
+	own := &ownDescriptors{last + 1, last + 2, last + 3, last + 4}
 	detach, setUp, open, enter := plan{arena: a}, plan{arena: a}, plan{arena: a}, plan{arena: a}
 	furnish, remove := plan{arena: a, password: uintptr(password)}, plan{arena: a, password: uintptr(password)}
 
@@ -87,7 +82,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	}
 	open.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
 	err = errors.Join(err, open.setLimits(features))
-	open.restrictPrograms(password, features.HoldAllocations)
+	open.restrictPrograms(password, features.HoldAllocations, inherited.onDisk())
 	listener := -1
 	if features.HoldAllocations {
 		listener = own.listener
@@ -102,7 +97,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 
 	// What an init writes comes first and together, so that it has few pages of its own.
 	n := &keep(a, []initProcess{{}})[0]
-	n.scratch, n.temporary = probeScratch(a, inherited.onDisk()), probeTemporary(a, own)
+	n.scratch = probeScratch(a, inherited.onDisk())
 	n.namespaces, n.password = probeNamespaces(a, own), uintptr(password)
 	for i, fd := range []int{inherited.socket, own.children, listener} {
 		n.waiting[i] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
@@ -206,7 +201,7 @@ func (p *plan) setLimits(features *Features) error {
 }
 
 // restrictPrograms gives init what its programs must be born with, and hides it from them. It keeps its capabilities.
-func (p *plan) restrictPrograms(password uint64, holdAllocations bool) {
+func (p *plan) restrictPrograms(password uint64, holdAllocations, onDisk bool) {
 	for capability := 0; ; capability++ {
 		if unix.Prctl(unix.PR_CAPBSET_READ, uintptr(capability), 0, 0, 0) != nil {
 			break // past the last that this kernel knows
@@ -215,7 +210,7 @@ func (p *plan) restrictPrograms(password uint64, holdAllocations bool) {
 	}
 	p.add("hide init", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	p.add("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
-	code := keep(p.arena, buildFilter(password, holdAllocations))
+	code := keep(p.arena, buildFilter(password, holdAllocations, onDisk))
 	flags := 0
 	if holdAllocations {
 		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER

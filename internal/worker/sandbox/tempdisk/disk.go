@@ -1,8 +1,8 @@
 // Package tempdisk keeps sandboxes' temporary folders on the worker's disk, and shares that disk among tenants.
 //
-// Each sandbox has a volume: a file system of fixed size in a sparse file, so the kernel enforces its limit. Small
-// files never leave the kernel's cache, and large ones take no memory that it cannot have back. A volume has no name
-// and is mounted only in its sandbox, so nothing of it outlives a worker. See journal/scratch-volumes.md.
+// A sandbox that uses them gets a volume: a file system of fixed size in a sparse file, so the kernel enforces its
+// limit. Small files never leave the kernel's cache, and large ones take no memory that it cannot have back. A volume
+// has no name and is mounted only in its sandbox, so nothing of it outlives a worker. See journal/scratch-volumes.md.
 package tempdisk
 
 import (
@@ -20,6 +20,8 @@ type Disk struct {
 	// loops is nil if unavailable is not.
 	loops       *loops
 	unavailable error
+	// noAutomount is why each sandbox needs its volume from the start, or nil.
+	noAutomount error
 	// largest bounds a volume's size.
 	largest   uint64
 	maxSpare  int
@@ -47,6 +49,9 @@ func Open(dir string, maxSpare int) (*Disk, error) {
 		freeBytes: func() (int64, error) { return freeBytesAt(dir) }, tenants: map[string]*tenant{},
 	}
 	d.loops, d.unavailable = openLoops()
+	if d.unavailable == nil {
+		d.noAutomount = probeAutomount()
+	}
 	var err error
 	d.lastFree, err = d.freeBytes()
 	return d, err
@@ -59,6 +64,9 @@ func (d *Disk) Unavailable() error {
 	}
 	return fmt.Errorf("%w: run the worker as root, on a kernel with loop devices and ext4", d.unavailable)
 }
+
+// NoAutomount says why even a sandbox that writes no temporary file gets a volume, or returns nil.
+func (d *Disk) NoAutomount() error { return d.noAutomount }
 
 // Close waits for the work that Enforce has started, and frees the volumes that no sandbox has.
 func (d *Disk) Close() {
@@ -80,8 +88,8 @@ func (d *Disk) Close() {
 	}
 }
 
-// Take returns a volume with empty folders and some bytes of room. The caller must release it.
-func (d *Disk) Take(bytes uint64) (*Volume, error) {
+// take returns a volume with empty folders and some bytes of room. The caller must release it.
+func (d *Disk) take(bytes uint64) (*Volume, error) {
 	size := int64(min(bytes, d.largest))
 	if v := d.takeSpare(size); v != nil {
 		return v, nil
@@ -105,9 +113,9 @@ func (d *Disk) takeSpare(size int64) *Volume {
 	return nil
 }
 
-// Release takes back the volume of a tenant's sandbox that is gone. If the caller has retained it, another sandbox may
+// release takes back the volume of a tenant's sandbox that is gone. If the caller has retained it, another sandbox may
 // get it, emptied. That is unless it is shared, which means that a program elsewhere may have one of its descriptors.
-func (d *Disk) Release(v *Volume, tenant string, shared bool) {
+func (d *Disk) release(v *Volume, tenant string, shared bool) {
 	switch {
 	case shared:
 		v.unmount()
@@ -115,7 +123,7 @@ func (d *Disk) Release(v *Volume, tenant string, shared bool) {
 		defer d.mu.Unlock()
 		t := d.tenant(tenant)
 		t.orphans = append(t.orphans, v)
-	case v.mount != nil && v.Reset() == nil && !v.failed() && v.stored() <= mostIdleBytes:
+	case v.mount != nil && v.reset() == nil && !v.failed() && v.stored() <= mostIdleBytes:
 		d.addSpare(v)
 	default:
 		v.close()

@@ -32,8 +32,8 @@ var (
 // A User is one running command.
 type User struct {
 	Tenant string
-	// Volume is nil if its temporary folders are in memory. It can still write to its cache.
-	Volume *Volume
+	// Folders is nil if its temporary folders are in memory. It can still write to its cache.
+	Folders *Folders
 	// Root is the path of its sandbox's root.
 	Root string
 	// Stop ends it. It may be called more than once, and after the command has ended.
@@ -79,12 +79,12 @@ func (d *Disk) Watch(user *User) (unwatch func()) {
 	}
 }
 
-// Check returns an error if files that a command wrote may have lost their content.
-func (v *Volume) Check() error {
-	if v.failed() {
-		return errLostWrite
+// volume returns nil unless the command's folders have one.
+func (u *User) volume() *Volume {
+	if u.Folders == nil {
+		return nil
 	}
-	return nil
+	return u.Folders.volume.Load()
 }
 
 // An emptySchedule says when to count the volumes in which no file has been seen, as most are. Files threaten the disk
@@ -156,7 +156,7 @@ func (d *Disk) holders() (holders []*holder) {
 // It stops those that have lost a write.
 func (h *holder) countUsers(withEmpty bool) (unwritten int64) {
 	for _, user := range h.users {
-		v := user.Volume
+		v := user.volume()
 		if v == nil || !user.hasFiles && !withEmpty {
 			h.bytes += user.held
 			continue

@@ -56,7 +56,7 @@ func (r *trial) expectStopped(freeMebibytes int64, want ...string) {
 
 // fill returns a new volume, and a file in it that has no name.
 func (r *trial) fill(mebibytes int) (*Volume, *os.File) {
-	v, err := r.Take(40 << 20)
+	v, err := r.take(40 << 20)
 	must(r.t, err)
 	r.t.Cleanup(v.close)
 	file, err := os.OpenFile(pathOf(v.mount)+"/tmp", unix.O_TMPFILE|os.O_RDWR, 0o600)
@@ -67,9 +67,15 @@ func (r *trial) fill(mebibytes int) (*Volume, *os.File) {
 	return v, file
 }
 
+func foldersOn(v *Volume) *Folders {
+	f := new(Folders)
+	f.volume.Store(v)
+	return f
+}
+
 func (r *trial) start(tenant, name string, mebibytes int) (*Volume, *os.File) {
 	v, file := r.fill(mebibytes)
-	r.watch(name, &User{Tenant: tenant, Volume: v, Root: pathOf(v.mount)})
+	r.watch(name, &User{Tenant: tenant, Folders: foldersOn(v), Root: pathOf(v.mount)})
 	return v, file
 }
 
@@ -100,7 +106,7 @@ func TestEmptyVolumesAreCountedOnceTheDiskLosesRoom(t *testing.T) {
 	hosttest.NeedLoopDevices(t)
 	r := newTrial(t, t.TempDir())
 	v, _ := r.fill(1)
-	user := &User{Volume: v, Root: pathOf(v.mount)}
+	user := &User{Folders: foldersOn(v), Root: pathOf(v.mount)}
 	r.watch("writer", user)
 	r.expectStopped(100 << 10)
 	if user.held != 0 {
@@ -117,7 +123,7 @@ func TestAVolumeThatOutlivesItsSandboxCountsForItsTenant(t *testing.T) {
 	r := newTrial(t, t.TempDir())
 	v, sent := r.fill(30)
 	must(t, sent.Sync())
-	r.Release(v, "red", true)
+	r.release(v, "red", true)
 	r.start("red", "receiver", 0)
 	r.start("blue", "bystander", 1)
 	r.expectStopped(17)
@@ -141,10 +147,10 @@ func TestACommandWhoseWriteTheDiskRefusedIsStopped(t *testing.T) {
 		t.Fatal("the disk took more than its size")
 	}
 	r.expectStopped(1000, "writer")
-	if err := v.Check(); !errors.Is(err, ErrFull) {
+	if err := foldersOn(v).Check(); !errors.Is(err, ErrFull) {
 		t.Errorf("at the command's end: %v", err)
 	}
-	r.Release(v, "red", false)
+	r.release(v, "red", false)
 	if len(r.spare) > 0 {
 		t.Error("the volume was kept")
 	}

@@ -3,9 +3,9 @@ package tempdisk
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,10 +14,12 @@ import (
 // attachTimeout bounds the search for a device that no other process is taking.
 const attachTimeout = 30 * time.Second
 
+// The kernel names the same free device to all who ask at once. So those who lose it try again at random among
+// its successors, at most widestSpread of them.
+const widestSpread = 64
+
 // loops attaches files to loop devices. It is safe for concurrent use.
 type loops struct {
-	// mu is held from finding a free device until it is taken.
-	mu      sync.Mutex
 	control *os.File
 	// nodes is a tmpfs for the devices' nodes. A container's /dev lacks those that were added after it started.
 	nodes *os.File
@@ -42,7 +44,7 @@ func openLoops() (*loops, error) {
 
 // probe fails if this process may not open loop devices, or the kernel has no ext4. It needs no room on the disk.
 func (l *loops) probe() error {
-	device, err := l.openFree()
+	device, err := l.openFree(0)
 	if err != nil && !errors.Is(err, unix.ENXIO) {
 		return err
 	}
@@ -64,11 +66,9 @@ func (l *loops) attach(image *os.File) (*os.File, error) {
 	// Direct I/O keeps a file from being cached twice. The kernel does without it where the disk has none.
 	config := &unix.LoopConfig{Fd: uint32(image.Fd()), Size: blockBytes}
 	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	deadline := time.Now().Add(attachTimeout)
-	for {
-		device, err := l.openFree()
+	for spread := 1; ; spread = min(4*spread, widestSpread) {
+		device, err := l.openFree(rand.N(spread))
 		if err == nil {
 			err = unix.IoctlLoopConfigure(int(device.Fd()), config)
 		}
@@ -76,7 +76,7 @@ func (l *loops) attach(image *os.File) (*os.File, error) {
 			return device, nil
 		}
 		device.Close()
-		// With these, another process has just taken the device, or is giving it up.
+		// With these, another thread has just taken the device, or is giving it up.
 		contended := errors.Is(err, unix.EBUSY) || errors.Is(err, unix.ENXIO)
 		if !contended || time.Now().After(deadline) {
 			return nil, fmt.Errorf("attach a loop device: %w", err)
@@ -95,14 +95,23 @@ func shows(device, image *os.File) bool {
 	return err == nil && status.Device == file.Dev && status.Inode == file.Ino
 }
 
-func (l *loops) openFree() (*os.File, error) {
+// openFree opens the device that is some way past the first free one. It adds that device if there is none.
+func (l *loops) openFree(offset int) (*os.File, error) {
 	number, err := unix.IoctlRetInt(int(l.control.Fd()), unix.LOOP_CTL_GET_FREE)
 	if err != nil {
 		return nil, fmt.Errorf("find a free loop device: %w", err)
 	}
+	if number += offset; offset > 0 {
+		err := unix.IoctlSetInt(int(l.control.Fd()), unix.LOOP_CTL_ADD, number)
+		if err != nil && !errors.Is(err, unix.EEXIST) {
+			return nil, fmt.Errorf("add a loop device: %w", err)
+		}
+	}
 	name := fmt.Sprint("loop", number)
 	numbers, err := os.ReadFile("/sys/block/" + name + "/dev")
-	if err != nil {
+	if errors.Is(err, unix.ENOENT) && offset > 0 {
+		return nil, unix.ENXIO // another thread is still adding it
+	} else if err != nil {
 		return nil, err
 	}
 	var major, minor uint32

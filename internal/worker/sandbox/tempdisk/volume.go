@@ -30,8 +30,8 @@ type Volume struct {
 	mount *os.File
 	// sandboxRoot is the path of that sandbox's root. It may lead anywhere once the sandbox is gone.
 	sandboxRoot string
-	// used is set unless its folders are known to be like new.
-	used bool
+	// unused is how its folders looked when they were last like new.
+	unused [2]appearance
 }
 
 func newVolume(loops *loops, dir string, size int64) (*Volume, error) {
@@ -66,6 +66,7 @@ func (v *Volume) create(loops *loops) error {
 	if v.freshFolder, err = attributesOf(pathOf(v.mount) + confine.VolumeFolders[0]); err != nil {
 		return err
 	}
+	v.unused = v.appearances()
 	return unix.Fstatfs(int(v.mount.Fd()), &v.fresh)
 }
 
@@ -89,17 +90,14 @@ func (v *Volume) openDevice() *os.File {
 	return device
 }
 
-// Mount returns the mount for a sandbox to attach. It stays open until HandOver.
-func (v *Volume) Mount() *os.File { return v.mount }
-
-// HandOver leaves the volume to a sandbox that has attached it.
-func (v *Volume) HandOver(sandboxRoot string) {
+// handOver leaves the volume to a sandbox that has attached it.
+func (v *Volume) handOver(sandboxRoot string) {
 	v.mount.Close()
 	v.mount, v.sandboxRoot = nil, sandboxRoot
 }
 
-// Retain keeps the volume from ending with its sandbox, unless it already has.
-func (v *Volume) Retain() {
+// retain keeps the volume from ending with its sandbox, unless it already has.
+func (v *Volume) retain() {
 	if v.mount != nil {
 		return
 	}
@@ -109,17 +107,18 @@ func (v *Volume) Retain() {
 	}
 }
 
-// MarkUsed says that a command may have changed the folders.
-func (v *Volume) MarkUsed() { v.used = true }
+// folderPath returns a path of one of confine.TemporaryFolders, given its index.
+func (v *Volume) folderPath(index int) string {
+	if v.mount != nil {
+		return pathOf(v.mount) + confine.VolumeFolders[index]
+	}
+	return v.sandboxRoot + confine.TemporaryFolders[index]
+}
 
 // eachFolder calls do with a path of each folder, until one call fails.
 func (v *Volume) eachFolder(do func(path string) error) error {
-	for i, name := range confine.TemporaryFolders {
-		path := v.sandboxRoot + name
-		if v.mount != nil {
-			path = pathOf(v.mount) + confine.VolumeFolders[i]
-		}
-		if err := v.inFolder(path, do); err != nil {
+	for i := range confine.TemporaryFolders {
+		if err := v.inFolder(v.folderPath(i), do); err != nil {
 			return err
 		}
 	}
@@ -174,9 +173,31 @@ func (v *Volume) failed() bool {
 	return false
 }
 
-// Reset makes folders that no program uses like new ones. It fails if that is not possible, or would take long.
-func (v *Volume) Reset() error {
-	if !v.used {
+// An appearance is what a program can see of a folder, apart from its names and its time of access.
+type appearance struct {
+	status        unix.Stat_t
+	extendedBytes int
+}
+
+// appearances leaves out what cannot be read, which then counts as a change.
+func (v *Volume) appearances() (all [2]appearance) {
+	for i := range all {
+		_ = unix.Stat(v.folderPath(i), &all[i].status)
+		all[i].status.Atim = unix.Timespec{}
+		all[i].extendedBytes, _ = unix.Listxattr(v.folderPath(i), nil)
+	}
+	return all
+}
+
+// used reports whether the folders have changed since they were like new.
+func (v *Volume) used() bool {
+	held, ok := v.usageAt(v.folderPath(0))
+	return !ok || held.files > 0 || v.appearances() != v.unused
+}
+
+// reset makes folders that no program uses like new ones. It fails if that is not possible, or would take long.
+func (v *Volume) reset() error {
+	if !v.used() {
 		return nil
 	}
 	if err := v.eachFolder(v.resetFolder); err != nil {
@@ -185,7 +206,7 @@ func (v *Volume) Reset() error {
 	if v.stored() > mostIdleBytes {
 		return errors.New("the empty volume takes much room")
 	}
-	v.used = false
+	v.unused = v.appearances()
 	return nil
 }
 
@@ -209,9 +230,7 @@ func (v *Volume) unmount() {
 	if v.mount == nil {
 		return
 	}
-	if v.used {
-		_ = v.eachFolder(buildcache.Empty) // what is left goes with the image
-	}
+	_ = v.eachFolder(buildcache.Empty) // what is left goes with the image
 	v.mount.Close()
 	v.mount = nil
 }

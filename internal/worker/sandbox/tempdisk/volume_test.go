@@ -27,9 +27,8 @@ func TestResetTouchesNothingOutsideItsVolume(t *testing.T) {
 	v, _ := newTrial(t, t.TempDir()).fill(0)
 	stranger := t.TempDir()
 	must(t, os.MkdirAll(stranger+"/tmp/precious", 0o700))
-	v.HandOver(stranger)
-	v.MarkUsed()
-	if v.Reset() == nil {
+	v.handOver(stranger)
+	if v.reset() == nil {
 		t.Error("the reset succeeded")
 	}
 	_, err := os.Stat(stranger + "/tmp/precious")
