@@ -75,3 +75,6 @@ Leaving a gateway that really is cut off takes that much longer. Leaving a dead 
 **One slow gateway slowed all of its workers.** Its host took 1.7 of its 4 cores. Between seconds 55 and 78, 57% of its sampled workers' commits took over 64 ms, against 6 to 14% elsewhere.
 Since moving now repeats no call, a worker can afford to choose. After a heartbeat of 50 ms it races its own gateway against the next in its order, and leaves after losing twice by 15 ms.
 A slow leader delays both alike.
+
+**The third question.** With those mended, does the whole cluster meet the headline's conditions with sandboxes for ten minutes, and what does losing the leader's zone cost it?
+At 12 ms a run, the workers need 480 cores, and half as many again to survive the loss.
