@@ -136,6 +136,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [what-a-sandboxed-run-pays-for](what-a-sandboxed-run-pays-for.md) | Where does a worker's CPU go, and why do fewer wake-ups not halve it? |
 | [fewer-steps-for-a-run](fewer-steps-for-a-run.md) | Which system calls and wake-ups does a run need, and what did removing the rest gain? |
 | [deferred-calls](deferred-calls.md) | How do calls share log entries, with no wait for short runs or on an idle cluster? |
+| [ten-times-the-commits](ten-times-the-commits.md) | Which costs of sequencers and stores grew with the cluster, and where does the commit path's time go? |
 | [a-thousand-workers](a-thousand-workers.md) | What does not scale to 1,000 workers, and why is three times PostgreSQL still out of reach? |
 | [late-reads](late-reads.md) | When must an attempt ask the leader for a newer snapshot? |
 | [small-bodies](small-bodies.md) | Do small bodies travel in the log, or are they staged? |

@@ -4,7 +4,7 @@
 A follower's replaying thread was the next wall, at half that time. The goal was 0.4 of each.
 
 **The result.** The deciding thread takes 0.54 to 0.62 of its old time, which misses the goal, and a follower's 0.28 to 0.39.
-The process takes about as much CPU as before. Nothing has run on separate machines.
+The process takes about as much CPU as before. [Later figures](ten-times-the-commits.md#the-deciding-thread-on-cores-of-its-own) are from quieter cores.
 
 ## What was not built
 

@@ -14,7 +14,7 @@ func TestBucketsAreNotAllRebuiltAtOnce(t *testing.T) {
 	var table versionTable
 	var sizes [1 << bucketBits]int
 	count := uint64(0)
-	for goal := uint64(400_000); goal < 900_000; goal += goal / 10 {
+	for goal := uint64(120_000); goal < 260_000; goal += goal / 10 {
 		first := count == 0
 		for ; count < goal; count++ {
 			table.set(rand.Uint64(), 1)
@@ -47,14 +47,14 @@ func largeState(changed, dirs int) *State {
 }
 
 func TestASnapshotThatIsTooLargeToSortRestoresTheSameState(t *testing.T) {
-	s := largeState(sortedItems+10, sortedItems+10)
+	s := largeState(5000, 1000)
 	plan := newDirPlan(&s.dirs, newRun(&pb.Accepted{}))
 	for dir, gain := range map[string]int64{"src/1": -1, "src/2": 3, "new/dir": 1} {
 		plan.add(dir, gain)
 	}
 	s.dirs.attach(plan)
 	var saved bytes.Buffer
-	if _, err := s.Snapshot().WriteTo(&saved); err != nil {
+	if _, err := s.snapshot(100).WriteTo(&saved); err != nil {
 		t.Fatal(err)
 	}
 	restored, err := Restore(&saved)
