@@ -37,6 +37,9 @@ func (s *simulation) raceFamilies() {
 		f := &family{tenant: world.Pick(s.World, api.DefaultTenant, otherTenant)}
 		f.began, f.takenBy = s.Elapsed(), map[string]uint64{}
 		f.steps = steps{{Op: script.Incr, Name: s.some("counter%d", 3), Number: 1}}
+		if s.Chance(0.4) { // so that some snapshots go stale in most seeds
+			f.steps = append(f.steps, script.Step{Op: script.Add, Path: "hot/0", Number: 1})
+		}
 		for range s.IntN(3) {
 			f.steps = append(f.steps, world.Pick(s.World,
 				script.Step{Op: script.Add, Path: s.some("hot/%d", 4), Number: 1},
@@ -50,9 +53,6 @@ func (s *simulation) raceFamilies() {
 		s.offerMember(f, "")
 		s.After(s.Between(0, 3*time.Second), func() { s.offer(world.Pick(s.World, s.hotRun, s.mergingRun)()) })
 		s.Sleep(s.Between(0, 2*time.Second))
-		if s.Chance(0.2) && !s.faults.over {
-			s.preempt()
-		}
 	}
 	s.Sleep(3 * time.Second)
 }
@@ -137,6 +137,9 @@ func (m runMachine) runMember(ctx context.Context, command *lifecycle.Command) (
 			return lifecycle.Exit{}, err
 		}
 		s.offerMember(f, snapshot)
+	}
+	if command.Open != nil && s.Events[MovedOnSignal] == 0 && !s.faults.over && s.Chance(0.7) {
+		s.preempt(m.workerNode)
 	}
 	mustMove := func() bool { return command.Open != nil && m.stopping }
 	for left := s.Between(0, world.Pick(s.World, time.Second, 12*time.Second)); left > 0 && !mustMove(); left -= poll {

@@ -73,7 +73,7 @@ var faultKinds = []fault{
 	{"failed sync", func(s *simulation) { s.failDisk(world.ErrSync) }},
 	{"slow disk", (*simulation).slowDisk},
 	{"hung store", (*simulation).hangStore},
-	{"worker preempted", (*simulation).preempt},
+	{"worker preempted", func(s *simulation) { s.preempt(world.Pick(s.World, s.workers...)) }},
 	{"crash loop", (*simulation).crashRepeatedly},
 	{"partition", func(s *simulation) { s.partition(true) }},
 	{"one-way partition", func(s *simulation) { s.partition(false) }},

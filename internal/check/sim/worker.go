@@ -115,8 +115,7 @@ func (s workerStores) Commits(ctx context.Context, tenant string, first, last ui
 }
 
 // preempt gives a worker SIGTERM, and kills it a little later whether or not its runs have ended.
-func (s *simulation) preempt() {
-	n := world.Pick(s.World, s.workers...)
+func (s *simulation) preempt(n *workerNode) {
 	s.Note("%s is told to stop", n.Name)
 	n.stopping = true
 	alive := n.Alive()
