@@ -124,8 +124,7 @@ Writing the log into zeroed space was timed only as a loop of writes and syncs: 
 
 ## What is left
 
-- One poller of the worker's own for sandboxes' pipes and sockets. Go's also wakes the worker each time that an agent reads a reply, and takes four goroutines for a command. From the profile, it would save under a tenth.
-- Reading each tenant's CPU time 20 times a second takes 4% of a worker at 40 runs a second.
+- A poller of the worker's own, and fewer reads of tenants' CPU time. *Both were [built later](fewer-steps-for-a-run.md).*
 - Compaction took a fifth of the stores' CPU in one window at 570 runs a second. They flush every 5 s, however little they hold. Rarer flushes would lengthen a restart.
 
 ## Wrong guesses

@@ -11,6 +11,7 @@ import (
 type gauge struct {
 	mu   sync.Mutex
 	file *os.File
+	fd   int
 }
 
 // read is readNumber. It asks for the file's path the first time.
@@ -21,9 +22,10 @@ func (g *gauge) read(path func() string, key string) (number uint64, err error) 
 		if g.file, err = os.Open(path()); err != nil {
 			return 0, err
 		}
+		g.fd = int(g.file.Fd())
 	}
 	var content [1024]byte
-	size, err := syscall.Pread(int(g.file.Fd()), content[:], 0) // the kernel gives a small file whole
+	size, err := syscall.Pread(g.fd, content[:], 0) // the kernel gives a small file whole
 	if err == nil {
 		number, err = findNumber(content[:size], key)
 	}
@@ -36,5 +38,6 @@ func (g *gauge) read(path func() string, key string) (number uint64, err error) 
 func (g *gauge) close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.fd = -1
 	g.file.Close() // it may never have been opened
 }
