@@ -62,3 +62,25 @@ func BenchmarkWaiters(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRelease times each of many parked commits as their holder ends.
+func BenchmarkRelease(b *testing.B) {
+	for _, parked := range []int{1000, 10_000, 100_000} {
+		b.Run(fmt.Sprint(parked), func(b *testing.B) {
+			for range b.N {
+				b.StopTimer()
+				c := newCluster(b, Options{})
+				c.setTenant(&api.Tenant{Name: api.DefaultTenant, MaxLiveRuns: 1 << 20})
+				holder := c.start("holder").holding([]keys.Key{keys.Tree("")}, nil)
+				var last *answer
+				for i := range parked {
+					last = c.start(fmt.Sprint("r", i)).submit(nil, put(fmt.Sprint("f", i))).waits()
+				}
+				b.StartTimer()
+				holder.submit(nil).commits()
+				last.commits()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*parked), "ns/commit")
+		})
+	}
+}

@@ -180,16 +180,19 @@ func (t *Table) update(key keys.Key, change func(*lock)) {
 	}
 }
 
-// without moves the shorter side. A popular key has thousands of readers, and the oldest mostly leave first.
 func without(owners []*Owner, o *Owner) []*Owner {
-	switch i := slices.Index(owners, o); {
-	case i < 0:
-		return owners
-	case i >= len(owners)/2:
-		return slices.Delete(owners, i, i+1)
-	default:
-		copy(owners[1:], owners[:i])
-		owners[0] = nil
-		return owners[1:]
+	if i := slices.Index(owners, o); i >= 0 {
+		return removeAt(owners, i)
 	}
+	return owners
+}
+
+// removeAt moves the shorter side. A popular key has thousands of holders or waiters, and the oldest mostly leave first.
+func removeAt(owners []*Owner, i int) []*Owner {
+	if i >= len(owners)/2 {
+		return slices.Delete(owners, i, i+1)
+	}
+	copy(owners[1:], owners[:i])
+	owners[0] = nil
+	return owners[1:]
 }

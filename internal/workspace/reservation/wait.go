@@ -177,10 +177,7 @@ func (t *Table) Withdraw(o *Owner) {
 	t.Leave(o)
 	t.locks.load(o.intents)
 	for _, key := range o.intents {
-		t.update(key, func(l *lock) {
-			i := l.intentsBefore(o.ticket)
-			l.intents = slices.Delete(l.intents, i, i+1)
-		})
+		t.update(key, func(l *lock) { l.intents = removeAt(l.intents, l.intentsBefore(o.ticket)) })
 	}
 	o.intents, o.ticket, o.ahead = nil, 0, false
 }
@@ -227,6 +224,14 @@ func (o *Owner) Blocker() (*Owner, keys.Key) {
 		return nil, 0
 	}
 	return o.wait.blocker, o.wait.key
+}
+
+// Dependents returns those who sleep on the owner, which may be nil. Later changes leave the result as it is.
+func (o *Owner) Dependents() []*Owner {
+	if o == nil {
+		return nil
+	}
+	return slices.Clone(o.dependents)
 }
 
 // Obstacle returns whom a waiter sleeps on, if anyone, and whether that one is only earlier in line.
@@ -382,10 +387,7 @@ func (t *Table) leaveLines(o *Owner) {
 		return
 	}
 	for _, key := range o.wait.lines {
-		t.update(key, func(l *lock) {
-			i := l.olderInLine(o)
-			l.line = slices.Delete(l.line, i, i+1)
-		})
+		t.update(key, func(l *lock) { l.line = removeAt(l.line, l.olderInLine(o)) })
 	}
 	o.wait.lines = nil
 	t.wakeDependents(o)
