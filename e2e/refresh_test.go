@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -408,17 +409,32 @@ func TestARefreshOfAnOverriddenFifthAttemptIsNoAbort(t *testing.T) {
 	}
 }
 
+// fifthAttemptAfterQuickRefreshes returns a branch whose first attempt took twice as long as its next three together.
+func fifthAttemptAfterQuickRefreshes(t *testing.T, c *cluster) openBranch {
+	for first := 5 * time.Second; ; {
+		b := c.open()
+		time.Sleep(first)
+		began := time.Now()
+		for range 4 {
+			b.exec("cat library > ours")
+			c.sh("date +%s%N > ours")
+			contains(t, b.refresh(), "was dropped")
+		}
+		rest := time.Since(began)
+		if 2*rest <= first {
+			return b
+		}
+		c.ok("kill", b.id)
+		first = 3 * rest
+	}
+}
+
 func TestAFifthAttemptAfterARefreshParksNoWriterOfWhatItOnlyRead(t *testing.T) {
 	c := up(t)
 	c.put("library", "0\n")
-	b := c.open()
-	for round := range 4 {
-		b.exec("cat library > ours")
-		c.sh(fmt.Sprintf("echo %d > ours", 10+round))
-		contains(t, b.refresh(), "was dropped")
-	}
-	writer := c.open()
-	writer.exec("sleep 2; echo 1 > library") // a shorter run would pass any holder as urgent
+	writer := c.open() // a younger run would pass any holder as urgent
+	b := fifthAttemptAfterQuickRefreshes(t, c)
+	writer.exec("echo 1 > library")
 	writer.commit(0)
 	contains(t, b.refresh(), "-0\n+1\n")
 	b.exec("cat library > ours")

@@ -47,5 +47,16 @@ A commit that is overdue for a minute makes some window short almost for certain
 - **The scripted agent refreshes in its later attempts.** It stops refreshing when repeating every turn might pass its time limit, and it had counted the turns of earlier attempts against that limit.
   So an agent of 30 minutes never refreshed after its first abort, was turned back four times, and held its reads. This removed the parks from the other two.
 
-Over twelve seeds of the modelled hour, no commit is now overdue because it waited. In one, a run was overdue for 76 s because it had thought for more than two passes.
-Holding its files from its first abort would have spared it, but would park its rivals for minutes.
+Over twelve seeds of the modelled hour, no commit was then overdue because it waited. In one, a run was overdue for 76 s because it had thought for more than two passes.
+
+The first change had a price in very busy projects, where reads change about as fast as an agent follows them. So it applies only while a run's later attempts have been short.
+This is scale 0.05 and skew 0.5 for 16 hours, seed 7302:
+
+| a fifth attempt after a refresh holds its reads | p99 of added wait, s | in the busiest projects | sixth attempts | parked |
+| --- | ---: | ---: | ---: | ---: |
+| always, before both changes | 200 | 1,119 | 2 | 0.06% |
+| never (d6362bf1) | 195 | 1,466 | 9 | 0.02% |
+| if its later attempts took longer than its first | 195 | 1,417 | 7 | 0.02% |
+| **if they took half as long** | 195 | 1,175 | 1 | 0.03% |
+
+Of the twelve hours, that brings a park back only to the one that had failed already.

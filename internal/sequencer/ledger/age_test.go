@@ -250,19 +250,26 @@ func TestTheHoldsOfAFifthAttemptThatRepairsDoNotLapse(t *testing.T) {
 	holder.submit(files("x"), put("x")).commits()
 }
 
-func TestAFifthAttemptAfterARefreshHoldsOnlyWhatItWrites(t *testing.T) {
-	c := newCluster(t, Options{})
-	holder := c.start("holder")
-	for range 4 {
-		retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: "x"}}, Repair: true, InRefresh: true}
-		retry.Footprint = &pb.Footprint{Reads: files("x", "read"), Writes: files("x"), Lost: files("x")}
-		holder.began(holder.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}))
+func TestAFifthAttemptAfterARefreshHoldsItsReadsOnlyIfItsRepairsTookLong(t *testing.T) {
+	for repair, holdsReads := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		c := newCluster(t, Options{})
+		holder := c.start("holder")
+		c.pass(10 * time.Second)
+		for range 4 {
+			c.pass(repair)
+			retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: "x"}}, Repair: true, InRefresh: true}
+			retry.Footprint = &pb.Footprint{Reads: files("x", "read"), Writes: files("x"), Lost: files("x")}
+			holder.began(holder.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}))
+		}
+		same(t, holder.start.Reserving, holdsReads)
+		holder.reserve(nil, files("x")).ok()
+		writer := c.start("writer")
+		c.pass(2 * time.Second) // so it is not short
+		parked := writer.submit(nil, put("x")).waits()
+		c.pass(3 * time.Second)
+		parked.is(pb.Response_WAITING)
+		holder.submit(files("x"), put("x")).commits()
 	}
-	same(t, holder.start.Reserving, false)
-	parked := c.start("writer").submit(nil, put("x")).waits()
-	c.pass(3 * time.Second)
-	parked.is(pb.Response_WAITING)
-	holder.submit(files("x"), put("x")).commits()
 }
 
 func TestARunThatReadMuchJoinsABatchOnlyIfItReadAtOnceAndLostToASmallCommit(t *testing.T) {

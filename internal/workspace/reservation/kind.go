@@ -31,13 +31,24 @@ const (
 	broadRatio = 8
 )
 
-// KindOf returns the kind of a run that asks for its next attempt, given how many keys its rival had read, or 0.
-func KindOf(retry *pb.Retry, rivalReads int) Kind {
+// A Loser is what the leader knows of a run that has lost.
+type Loser struct {
+	// RivalReads is how many keys the commit that it lost to had read, or 0 if that is forgotten.
+	RivalReads int
+	// Age is the run's, and Length that of its first attempt, or 0 if another leader saw it.
+	Age, Length time.Duration
+}
+
+// converges reports whether its later attempts have been short. If not, its reads change about as fast as it follows them.
+func (l Loser) converges() bool { return l.Age-l.Length <= l.Length/2 }
+
+// KindOf returns the kind of a run that asks for its next attempt.
+func KindOf(retry *pb.Retry, loser Loser) Kind {
 	reads, writes := len(retry.Footprint.GetReads()), len(retry.Footprint.GetWrites())
 	readsMuch := reads >= max(manyReads, readsPerWrite*writes)
-	broad := readsMuch && reads >= broadRatio*rivalReads && !retry.Footprint.GetStepwise()
+	broad := readsMuch && reads >= broadRatio*loser.RivalReads && !retry.Footprint.GetStepwise()
 	switch {
-	case retry.InRefresh:
+	case retry.InRefresh && loser.converges():
 		return Refreshing
 	case retry.Repair && broad:
 		return RepairingBroad
