@@ -104,7 +104,7 @@ We had blamed sorting and `Table.due`, which a profile of a small backlog shows.
 
 The figures with `--refresh` are in [performance.md](../docs/performance.md#agents-that-last-minutes), with those of reruns. What they leave out:
 
-- **Tests in the first turn miss the aim of 240 s,** at 279. All of that is thinking again: each change to any of 120 files repeats the first turn. Only holding reads could lower it.
+- **Tests in the first turn miss the aim of 240 s,** at 279. All of that is thinking again: each change to any of 120 files repeats the first turn. That is [the floor](the-floor-of-refresh.md).
 - **Reruns are near their limit.** The busiest project has 7.6 agents. At pace 0.05, where the leader's two-second timers weigh twenty times as much, four seeds gave a p99 of 1,696, 1,812, 1,996 and 2,042.
   The busy class's backlog wanders between 60 and 120, and in one of the four it rose in every quarter (30, 75, 91, 103).
 - **Reruns still break the promise of shares,** since a parked commit waits for minutes. On a real cluster 187 of 1,401 windows were short.

@@ -93,6 +93,7 @@ On one machine with real sandboxes, seeds 60001 to 60003 for 45 s landed every r
   to larger and earlier writers. Once 0.6% of all commits are parked, writers ignore these holds, except for those of a fourth attempt. No writer waits over a minute for them, and a run that keeps its work takes none.
 - **Hung runs.** Those holds lapse when the attempt is twice as old as a slow one, and on a busy cluster so does the turn at a file of a run that has never reached its end.
   Such a run's fourth attempt is not stopped early, so a run that hangs meets its time limit before it would reserve.
+- **Tenants that wait alike.** If two tenants wait about as long, and the holder's is not ahead of its share, only a holder that used `--reserve` gives way for the other's share.
 - **Early stops.** Otherwise a doomed attempt is stopped at once. It goes on while it is still finding many new paths, and to its end if the run keeps losing one file
   and has not yet shown whether it writes it.
 

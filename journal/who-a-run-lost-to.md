@@ -67,3 +67,8 @@ This is `tidewater` at scale 0.5 for six minutes, seed 3301:
 | 0.9% | 0.76% | 19.0 | 108 | 0 |
 | **0.6%** | 0.57% | 20.6 | 97 | 0 |
 | 0.6%, and no reserving for a tenant's share | 0.57% | 19.9 | 97 | 0 |
+
+## Releasing a pile
+
+Every parked commit declares that it will change the root, and each was deleted from the front of that one list. A leader with 14,000 parked spent 6% of its deciding on that.
+With 100,000 in `BenchmarkRelease`, moving the list's shorter side took the CPU for releasing them from 1.5 s to 0.75.
