@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
@@ -35,4 +36,21 @@ func TestAnOpenBranchOutlivesACrowdOfSmallProcesses(t *testing.T) {
 	c.ok("branch", "exec", "crowded", "--", "sh", "-c", "cat /tmp/a ~/b /dev/shm/c >>work")
 	c.ok("branch", "commit", "crowded")
 	contains(t, c.ok("cat", "work"), "xxxxxxxx")
+}
+
+func TestABranchThatLosesItsSupervisorAsItMovesKeepsItsScratch(t *testing.T) {
+	needCgroups(t)
+	needTrueSizes(t)
+	c := up(t, "--sequencers", "1", "--stores", "1", "--gateways", "1")
+	b := c.open("--memory", "128MiB")
+	// After this kill for memory, the worker takes the supervisor's death for another.
+	b.exec("printf x | tee work /tmp/a ~/b; ! dd if=/dev/zero of=/dev/null count=1 bs=400M")
+	command, input, output := b.talk("echo; cat; sleep 0.5; kill -9 $PPID; sleep 600")
+	succeeds(output.ReadString('\n'))(t)
+	from := c.workerOf(b.id)
+	c.signal(syscall.SIGTERM, from)
+	c.must(input.Close())
+	_ = command.Wait() // it was killed
+	eventually(t, "the branch moves", func() bool { return c.workerOf(b.id).Name != from.Name })
+	c.prints("xxx", b.script("cat work /tmp/a ~/b")...)
 }

@@ -54,6 +54,9 @@ func (b *Branch) leave(l *link) bool {
 	if b.pending != nil || b.closed || b.extending {
 		return false
 	}
+	if l.ctx.Err() != nil {
+		return false // only the next supervisor can pack the scratch space
+	}
 	asked, calls := b.move, b.saveCalls()
 	b.moving = true
 	pack := func(whole bool) []byte { return b.packScratch(l, whole) }
