@@ -96,6 +96,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [sandboxes-that-redo-nothing](sandboxes-that-redo-nothing.md) | What can a sandbox keep from one command to the next? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
 | [scratch-volumes](scratch-volumes.md) | How does the kernel enforce a limit on temporary files that are on disk? |
+| [scratch-automount](scratch-automount.md) | How does a run that writes no temporary file avoid the cost of a volume? |
 | [an-ordinary-container](an-ordinary-container.md) | Where do temporary files go, how does a sandbox show its limits, and who is killed for memory? |
 | [images](images.md) | Where does a cluster keep OCI images, and do real projects work in them? |
 | [pausing-a-sandbox](pausing-a-sandbox.md) | How does a typed call change a file that a program is reading or has mapped? |

@@ -13,7 +13,6 @@ Only the last was built. A worker is root under the systemd unit, in Docker and 
 | project quotas in one image for the worker | yes | no | needs quota formats that kernels leave out, as that of our tests does |
 | a tmpfs with swap | yes | no | swap is a setting of the whole machine, and usually off under Kubernetes |
 | serving the folders through FUSE | yes | yes | every small file costs several round trips, and the workspace's mount shows what that does to tools |
-| attaching a file system at the first write | yes | no | nothing cheap stops a path's walk before `/tmp`: seccomp would hold every creation for good |
 | **an ext4 image for each sandbox, on a loop device** | yes | no | the cost of making one |
 
 A worker that is not root keeps the folders in its tmpfs, as in 0.3. That limit is hard too, but only half of the run's memory.
@@ -21,6 +20,7 @@ FUSE is the one way to give such a worker both. A second file system to maintain
 
 ## Making it cheap
 
+- A sandbox now gets its volume [at the first use](scratch-automount.md). The costs below were measured when each had one from the start.
 - The worker writes the file system itself: about ten blocks, in 0.3 ms. It needs no `mkfs.ext4`, and a test has `e2fsck` judge the result.
   The first version kept the size exact by reserving blocks for root. The kernel took that, and `e2fsck` did not.
 - A volume passes from a sandbox that ends to the next that is made, so only a worker's peak pays for new ones.
@@ -34,8 +34,7 @@ That is now two system calls for each live run, whose answers include nameless f
 With many sleeping runs those calls were 11% of a worker's CPU. So a volume that was last found empty is counted only every 10 s, unless the disk is low or losing room.
 
 If the disk fills all the same, writing back fails, and the program may later read zeros without an error. ext4 counts such failures.
-The worker reads that count at each check and at the end of a command that changed the folders, and kills the run.
-An agent that submits through its socket between the failure and the next check is not caught.
+The worker reads that count at each check and at the end of a command, and [before a commit or a snapshot](bugs/lost-scratch-write-lands.md), and kills the run.
 
 `/cache` is still a plain folder, since it must survive a crash. Deleted files there are bounded as before.
 

@@ -55,7 +55,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
 		Branch: c.Mount, Socket: func(connection io.ReadWriteCloser) { server.Serve(connection) },
 		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
-		Limits: c.Limits,
+		Limits: c.Limits, ScratchChecked: c.ScratchChecked,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
 	command.Layer, _ = c.Cache.(*buildcache.Layer)

@@ -319,6 +319,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A secret that overlapped another showed if a write ended inside it](overlapping-secret-split.md) | workers | fixed |
 | [A run could commit after a request to its mount had panicked](commit-after-a-panic.md) | workers | fixed |
 | [Files with no name filled a worker's disk](nameless-files-fill-the-disk.md) | workers | partly fixed |
+| [A run committed after the disk had lost its temporary file](lost-scratch-write-lands.md) | workers | fixed |
 | [A check passed after its tool was killed for memory](check-passes-after-a-kill.md) | workers | fixed |
 | [The Python package sent null fields that older gateways refuse](python-sends-null-fields.md) | upgrades | fixed |
 | [Git's work did not outlast snapshots and moves](git-lost-in-snapshots.md) | snapshots | fixed |

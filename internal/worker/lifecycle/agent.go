@@ -109,8 +109,9 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	s.stopAgent = stopAgent
 	command.Metered = func(used func() time.Duration) { s.agentCPU = used }
 	command.Streaming = s.Output.setCatchUp
+	command.ScratchChecked = func(check func() error) { s.scratchCheck = check }
 	exit, err := s.machine.Run(ctx, command)
-	s.agentCPU = nil
+	s.agentCPU, s.scratchCheck = nil, nil
 	s.tally.cpu.Add(int64(exit.CPU))
 	if exit.OutOfMemory && !exit.Evicted {
 		_, _ = io.WriteString(command.Stderr, lostProcessNote) // the run's log takes every write
@@ -127,9 +128,21 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		// A check that lost a process gives no verdict: it may take a killed linter's silence for success.
 		return 0, errOutOfMemory
 	case exit.ScratchFull != nil:
-		return 0, &ending{outcome: api.Killed, reason: api.ReasonScratchLimit, detail: sentence(exit.ScratchFull)}
+		return 0, scratchEnding(exit.ScratchFull)
 	case errors.Is(err, ErrCannotStart):
 		return 0, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, exitCode: 127, detail: sentence(err)}
 	}
 	return exit.Code, err
+}
+
+// checkScratch fails if the running program may have read zeros in place of a temporary file.
+func (s *session) checkScratch() error {
+	if s.scratchCheck == nil {
+		return nil
+	}
+	return s.scratchCheck()
+}
+
+func scratchEnding(cause error) error {
+	return &ending{outcome: api.Killed, reason: api.ReasonScratchLimit, detail: sentence(cause)}
 }

@@ -131,6 +131,8 @@ type Command struct {
 	Metered func(used func() time.Duration)
 	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.
 	Streaming func(catchUp func())
+	// ScratchChecked may be given, likewise, a way to ask whether the disk has lost any of the temporary files.
+	ScratchChecked func(check func() error)
 }
 
 // Socket is what a command may call.

@@ -52,8 +52,14 @@ func (s *session) sealWork() error {
 	if owed := s.branch.Owed(); len(owed) > 0 {
 		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
 	}
-	if err := s.seal(); err != nil || !s.repairedByCommand {
+	if err := s.seal(); err != nil {
 		return err
+	}
+	if err := s.checkScratch(); err != nil {
+		return scratchEnding(err)
+	}
+	if !s.repairedByCommand {
+		return nil
 	}
 	// An agent knows which of its writes still matter. A command that stands in for it does not.
 	if unwritten := s.branch.Unwritten(); len(unwritten) > 0 {

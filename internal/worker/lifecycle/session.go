@@ -48,6 +48,8 @@ type session struct {
 	stopAgent context.CancelFunc
 	verdict   error
 	agentCPU  func() time.Duration // of the program that is running, if one is
+	// scratchCheck is that program's too, if its temporary files are on the disk.
+	scratchCheck func() error
 	// imposed is set for a check that the caller did not choose.
 	imposed bool
 

@@ -112,6 +112,9 @@ func (s *session) save(scratch []byte, keep []string, withGit bool) (saved *pb.S
 
 // store returns once a snapshot is durable.
 func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error) {
+	if err := s.checkScratch(); err != nil {
+		return "", 0, fmt.Errorf("%w: %w", err, syscall.ENOSPC)
+	}
 	defer s.watch.pause()()
 	encoded, err := saved.MarshalVT()
 	if err != nil {

@@ -37,6 +37,9 @@ type Command struct {
 	Started func(Probe)
 	// Metered, if set, is called then too. Until the command ends, used returns its CPU time so far.
 	Metered func(used func() time.Duration)
+	// ScratchChecked, if set, may be called then too. Until the command ends, check returns what would be
+	// Result.ScratchFull if the disk has failed it.
+	ScratchChecked func(check func() error)
 	// Restart, if set, is asked whether to start the program again after it was killed for lack of memory. Its other
 	// processes and its connections are gone by then, and its scratch space is as it left it.
 	Restart func() bool

@@ -133,6 +133,9 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
 	}
+	if command.ScratchChecked != nil && s.temporary != nil {
+		command.ScratchChecked(s.temporary.Check)
+	}
 	unwatch := s.watchTemporary(cancel)
 	result, err := s.runRestarting(ctx, command)
 	unwatch()

@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 )
 
 // Folders are one sandbox's temporary folders. They get a volume at their first use, if the kernel allows that.
@@ -92,7 +94,7 @@ func (f *Folders) MountVolume() error {
 }
 
 func (f *Folders) replaceAutomount() error {
-	v, err := f.disk.take(f.bytes)
+	v, err := f.takeVolume()
 	if err != nil {
 		return err
 	}
@@ -106,6 +108,18 @@ func (f *Folders) replaceAutomount() error {
 	v.handOver(f.sandbox.Root)
 	f.volume.Store(v)
 	return nil
+}
+
+// takeVolume waits a little if others' connections have all of the worker's descriptors.
+func (f *Folders) takeVolume() (*Volume, error) {
+	const pause, longest = 50 * time.Millisecond, 5 * time.Second
+	for waited := time.Duration(0); ; waited += pause {
+		v, err := f.disk.take(f.bytes)
+		if !errors.Is(err, syscall.EMFILE) || waited >= longest {
+			return v, err
+		}
+		time.Sleep(pause)
+	}
 }
 
 // Check returns an error if the disk has failed a command: it got no volume, or its files may have lost their content.

@@ -1,0 +1,58 @@
+package tempdisk
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/check/hosttest"
+)
+
+func TestWithoutAnAutomountFoldersHaveTheirVolumesAtOnce(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	r := newTrial(t, t.TempDir())
+	r.noAutomount = errors.New("an old kernel")
+	all, errs := make([]*Folders, 8), make([]error, 8)
+	var making sync.WaitGroup
+	for i := range all {
+		making.Go(func() { all[i], errs[i] = r.NewFolders("red", 1<<20) })
+	}
+	making.Wait()
+	must(t, errors.Join(errs...))
+	for _, f := range all {
+		t.Cleanup(func() { f.Release(false) })
+		must(t, os.Mkdir(pathOf(f.Mount())+"/tmp/own", 0o700))
+		err := os.WriteFile(pathOf(f.Mount())+"/tmp/large", make([]byte, 2<<20), 0o600)
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("writing twice the limit gave %v", err)
+		}
+	}
+}
+
+func TestFoldersThatGotNoVolumeFailTheirCommand(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	tiny, err := mountDetached("tmpfs", "disk", 0, "size=4k")
+	must(t, err)
+	defer tiny.Close()
+	f, err := newTrial(t, pathOf(tiny)).NewFolders("red", 1<<20)
+	must(t, err)
+	defer f.Release(false)
+	f.HandOver(&Sandbox{})
+	for _, err := range []error{f.MountVolume(), f.Check(), f.Reset()} {
+		if !errors.Is(err, ErrFull) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestADiskWithFewInodesHasLittleRoom(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	disk, err := mountDetached("tmpfs", "disk", 0, "size=1g", "nr_inodes=8")
+	must(t, err)
+	defer disk.Close()
+	if free, err := freeBytesAt(pathOf(disk)); err != nil || free > 1<<20 {
+		t.Errorf("got %d bytes, %v", free, err)
+	}
+}
