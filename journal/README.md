@@ -101,7 +101,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [images](images.md) | Where does a cluster keep OCI images, and do real projects work in them? |
 | [pausing-a-sandbox](pausing-a-sandbox.md) | How does a typed call change a file that a program is reading or has mapped? |
 | [a-ready-reply](a-ready-reply.md) | What was left in a lookup's round trip, and in a build's waits for the stores? *Its waits are superseded by a-fast-mount* |
-| [a-fast-mount](a-fast-mount.md) | How does a worker's cache stay true while commits flow, and why is there no overlay or write-back cache? |
+| [a-fast-mount](a-fast-mount.md) | How does a worker's cache stay true while commits flow, and why is there no overlay or write-back cache? *What it left is superseded by the-mounts-floor* |
+| [the-mounts-floor](the-mounts-floor.md) | What does a round trip cost at best, and what do parallel replies, early answers and kept inodes gain? |
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [file-times](file-times.md) | How does other content get another time, with nobody waiting for a clock? |
 | [caches-for-checks](caches-for-checks.md) | How does a check build warm without trusting a cache, and how is a cache trimmed under live runs? |

@@ -76,6 +76,8 @@ What was kept instead:
 Writing the spill file in the background (f188879) gave 854 ms against 816 for large writes, and 434 against 458 for small ones. It was removed.
 
 ## What is left
+*Superseded by [the-mounts-floor](the-mounts-floor.md).*
+
 Each name and each write still costs one round trip, of 35 to 60 µs here. In a profile of `stat`, the handlers were 12% of the worker's time, and the rest was
 waking the program's CPU and waiting for it. With both on one CPU, `stat` took 561 ms. So a walk cannot come within five times the disk's 5 µs for a file
 unless a listing records its entries, which adds conflicts. Keeping inodes in a reused sandbox was not built, since one that has used its network is never reused.

@@ -332,3 +332,4 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [An older worker landed a run without its snapshot](older-worker-ignores-snapshot.md) | snapshots | fixed |
 | [Gaps in the lazy repository](gaps-in-the-lazy-repository.md) | git | fixed |
 | [Killed workers left their cgroups](killed-workers-leave-cgroups.md) | workers | fixed |
+| [Cached pages hid a read from the dashboard's advice](cached-pages-hid-a-read-from-advice.md) | workers | fixed |

@@ -51,3 +51,12 @@ func digestOf(file *pb.Entry) string {
 	}
 	return string(file.Body.GetSha256())
 }
+
+// NoteContentRead says that the agent has the bytes of a file that it looked up, though no call has read them.
+func (f FS) NoteContentRead(path string) {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	if e := f.Branch.paths[path]; e != nil {
+		e.contentRead = true
+	}
+}

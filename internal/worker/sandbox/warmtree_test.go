@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/check/hosttest"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
@@ -134,4 +135,17 @@ func TestACachedFileFollowsTheSnapshot(t *testing.T) {
 		t.Error("the next file counts as read")
 	}
 	w.readAll()
+}
+
+// The dashboard offers the append rule only for a file whose writers did not read it.
+func TestAnAppendAfterReadingCachedPagesIsNotBlind(t *testing.T) {
+	w := newWarmTree(t)
+	for _, before := range []string{"", walkTo15} {
+		b := w.Branch(branch.Options{})
+		w.run(b, before+"grep -q port d/15 || echo port >>d/15; printf x >>d/big", "")
+		if use, _ := b.UseOf("d/15"); use != api.UseChanged {
+			t.Errorf("after %q, the file counts as %s", before, use)
+		}
+		w.readAll()
+	}
 }

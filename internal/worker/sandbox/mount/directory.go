@@ -49,6 +49,9 @@ func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.Entry
 	if m.planPush(r, info); n.pushBytes > 0 {
 		out.AttrValid = 0
 	}
+	if n.inherited.Load() != 0 {
+		m.fs.NoteContentRead(path)
+	}
 	n.seen = true
 	return n
 }

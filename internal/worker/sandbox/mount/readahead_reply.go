@@ -56,7 +56,10 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 		}
 		m.nodes.reference(dir.node, name, next.kind)
 		next.preloaded, next.seen = false, true
-		next.hasPages = pushing
+		next.hasPages = pushing || next.inherited.Load() != 0
+		if next.hasPages {
+			m.fs.NoteContentRead(path)
+		}
 		if !cached {
 			m.window.take()
 		}
