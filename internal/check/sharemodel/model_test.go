@@ -92,6 +92,30 @@ func TestKnownShortShares(t *testing.T) {
 	}
 }
 
+// Each case lists several seeds that show it, since a small change can lift one of them over 80%.
+func TestKnownShortSharesOfTenantsThatNeverFlood(t *testing.T) {
+	for name, c := range map[string]struct {
+		family func(uint64) *mix
+		seeds  []uint64
+	}{
+		"while stores are slow":         {generate, []uint64{561015, 561196, 561086}},
+		"runs that compute for seconds": {builds, []uint64{561003, 561007, 561008}},
+		"all of them over their shares": {crowd, []uint64{561008, 561006, 561001}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var worst *fairness.Portion
+			for _, seed := range c.seeds {
+				worst = play(c.family(seed), false).bystander
+				if ratio(worst) < fairness.Promised {
+					break
+				}
+			}
+			known.Issue(t, ratio(worst) >= fairness.Promised, worst)
+		})
+	}
+}
+
 func TestSharesDoNotHoldInOrderOfArrival(t *testing.T) {
 	t.Parallel()
 	if r := play(short(2, computing), true); r.worst() >= fairness.Promised {

@@ -30,7 +30,8 @@ type workloads struct {
 
 type workload struct {
 	recent float64 // in microseconds, for the tenant's weight
-	ratio  float32 // of that to the largest, at the last step
+	weight float64
+	ratio  float32 // of recent to the level at the last step, and 1 at most
 }
 
 // hear counts a worker's report, and returns how the tenants in it compare, or nil if that is not yet known.
@@ -47,7 +48,8 @@ func (w *workloads) hear(demands []*pb.Demand, tenants map[string]*tenant, clock
 			continue
 		}
 		load := &w.byNumber[t.number]
-		load.recent = max(load.recent+float64(demand.WorkUs)/float64(max(t.Weight, 1)), 0)
+		load.weight = float64(max(t.Weight, 1))
+		load.recent = max(load.recent+float64(demand.WorkUs)/load.weight, 0)
 		if load.ratio >= leastWorkload {
 			reply.Tenants, reply.Ratios = append(reply.Tenants, t.Name), append(reply.Ratios, load.ratio)
 		}
@@ -58,12 +60,18 @@ func (w *workloads) hear(demands []*pb.Demand, tenants map[string]*tenant, clock
 	return reply
 }
 
+// compare takes the level to be the mean of the tenants' sums, where each counts by its work. The largest would be
+// that of some light tenant that happened to have a burst.
 func (w *workloads) compare() {
-	most := 1.0
+	var sum, work float64
 	for _, load := range w.byNumber {
-		most = max(most, load.recent)
+		sum += load.recent * load.recent * load.weight
+		work += load.recent * load.weight
 	}
-	for i, load := range w.byNumber {
-		w.byNumber[i] = workload{recent: load.recent * workloadKept, ratio: float32(load.recent / most)}
+	level := max(sum/max(work, 1), 1)
+	for i := range w.byNumber {
+		load := &w.byNumber[i]
+		load.ratio = float32(min(load.recent/level, 1))
+		load.recent *= workloadKept
 	}
 }

@@ -37,7 +37,7 @@ func TestWorkersLearnHowTenantsCompareInTheWholeCluster(t *testing.T) {
 			continue
 		}
 		listed := slices.Equal(got.GetTenants(), []string{"flood", "light"})
-		if !listed || got.Ratios[0] != 1 || math.Abs(float64(got.Ratios[1])-0.2) > 1e-6 {
+		if !listed || got.Ratios[0] != 1 || math.Abs(float64(got.Ratios[1])-12/(10*5+1+0.125)) > 1e-6 {
 			t.Errorf("at step %d it said %v", step, got)
 		}
 	}

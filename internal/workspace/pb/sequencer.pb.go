@@ -900,7 +900,7 @@ func (x *Response) GetConfigIsDelta() bool {
 type Workloads struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenants []string               `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	// Of each one's work to the most that any has had.
+	// Of each one's work to that of the busy tenants, and 1 at most.
 	Ratios        []float32 `protobuf:"fixed32,2,rep,packed,name=ratios,proto3" json:"ratios,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
