@@ -78,3 +78,19 @@ A slow leader delays both alike.
 
 **The third question.** With those mended, does the whole cluster meet the headline's conditions with sandboxes for ten minutes, and what does losing the leader's zone cost it?
 At 12 ms a run, the workers need 480 cores, and half as many again to survive the loss.
+
+## One hot file
+
+At 3a45f7eb we had 42 stores of 5 cores, 27 gateways of 4, and 1,008 workers on 126 machines of 6 (seed 8206). **It landed about 38,000 sandboxed runs a second, and its backlog grew:**
+510,000 runs were live after 140 s, where 210,000 should be. We stopped it unchecked. Worker machines were 85% busy, at 16 ms a run. The kernel's memory monitor took an eighth of that.
+
+We first blamed the workers' CPU. But in each of two workers, 105 runs stood in line for the lockfile, and its three stores were full. Two faults fed each other.
+
+- A worker fetched edits for one reader at a time. Readers come 1.2 times a second, so once a call took longer than that the line never cleared. One call now serves all who wait.
+- A store keeps a file's latest edits encoded. A request for older ones replaced them, so the next request read thousands of rows again, under the file's lock. A store answered only about 300 such calls a second, after 2 to 6 s. A late request now only adds to them.
+
+A worker also read the whole file again once it was 17 s behind, which is less than its first read took. It now replays four times as many edits before it does that.
+That first read remains: 10 GB from three stores, which took 25 s. Only reading a part of the file would avoid it, and that was not built.
+
+**We then cut off the leader's zone,** though the cluster was overloaded. A new leader was elected, and no second was without commits. But its deciding thread stayed full for the 45 s that we watched,
+at 100,000 to 290,000 calls a second, and it landed about 10,000 runs a second.

@@ -1,14 +1,19 @@
 package storeclient
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	merging "github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -40,7 +45,7 @@ func BenchmarkCatchingUp(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
 				last := versions[len(versions)-1]
-				fresh, err := replay(last, trails[i%len(trails)], &pb.Entry{Edits: last.edits + workers, Size: size})
+				fresh, err := replay(last, trails[i%len(trails)], []*reader{{file: &pb.Entry{Edits: last.edits + workers, Size: size}}})
 				if err != nil {
 					b.Fatal(err)
 				}
@@ -61,4 +66,43 @@ func liveMegabytes() float64 {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc) / 1e6
+}
+
+func TestOneCallServesAllWhoWaitForAMergedFile(t *testing.T) {
+	const readers, editsApart = 40, 10
+	start := bytes.Repeat([]byte("x"), 1<<20)
+	var calls atomic.Int32
+	client := clientOf(t, func(server *rpc.Server) {
+		storeapi.Edits.HandleAsync(server, func(request *pb.EditsRequest, reply func(*pb.EditsReply, error)) {
+			calls.Add(1)
+			answer := &pb.EditsReply{}
+			for number := request.After; number < request.Through; number++ {
+				splice := &pb.Splice{Offset: number, Remove: 1, Insert: []byte("y")}
+				encoded := must((&pb.Edit{BaseSize: request.Size, Splices: []*pb.Splice{splice}}).MarshalVT())
+				answer.Edits = protowire.AppendBytes(answer.Edits, encoded)
+			}
+			reply(answer, nil)
+		})
+	})
+	known := client.ropesOf("f", &pb.Entry{Size: uint64(len(start))})
+	known.turn <- struct{}{}
+	known.keep(version{content: rope.New(start)})
+	var all sync.WaitGroup
+	for _, i := range rand.Perm(readers) {
+		all.Go(func() {
+			edits := (i + 1) * editsApart
+			content, err := client.At("", 1).Rope(t.Context(), "f", &pb.Entry{Size: uint64(len(start)), Edits: uint64(edits)})
+			if want := append(bytes.Repeat([]byte("y"), edits), start[edits:]...); err != nil || !bytes.Equal(content.Bytes(), want) {
+				t.Errorf("the file after %d edits is wrong: %v", edits, err)
+			}
+		})
+	}
+	for len(known.following(version{})) < readers {
+		runtime.Gosched()
+	}
+	<-known.turn
+	all.Wait()
+	if calls.Load() != 1 {
+		t.Errorf("%d readers made %d calls", readers, calls.Load())
+	}
 }

@@ -46,9 +46,26 @@ func (r *Replica) Edits(request *pb.EditsRequest) (*pb.EditsReply, error) {
 			return err
 		}
 		reply.Edits = t.data[t.offset(request.After):t.offset(request.Through)]
-		b.trail = t.newest(min(maxTrail, int(request.Size)))
+		if t.supersede(&b.trail) {
+			b.trail = t.newest(min(maxTrail, int(request.Size)))
+		}
 		return nil
 	})
+}
+
+// supersede reports whether t should replace the kept trail, and if so gives it any later edits of that.
+// A request that comes late must not cost the others the edits that they are about to ask for.
+func (t *trail) supersede(kept *trail) bool {
+	if t.base != kept.base {
+		return t.base > kept.base
+	} else if t.through() < kept.after {
+		return false
+	}
+	for next := t.through(); next < kept.through(); next++ {
+		t.data = append(t.data, kept.data[kept.offset(next):kept.offset(next+1)]...)
+		t.ends = append(t.ends, len(t.data))
+	}
+	return true
 }
 
 // extend takes a trail up to a request's last edit, unless some have been collected or they are too large.
