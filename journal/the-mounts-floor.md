@@ -2,7 +2,7 @@
 
 ## The problem
 After [a-fast-mount](a-fast-mount.md), real tools took 3 to 17 times the disk's time. The targets were 5 for `git status`, `rg` and `stat`, 2.5 for `tar`, and 1.5 for a cached build, large reads and writes.
-**Only the large read meets its target, and only in a sandbox that is used again.**
+**Only the large read comes to its target, at 1.2 to 1.54 times, and only in a sandbox that is used again.**
 
 **Method.** Go's source, 11,478 files, on eight otherwise idle cores of a 32-core virtual machine with Linux 7.3. Its other cores were overloaded, and trials differ by a fifth.
 Times are wall ms for a new run on a warm worker, medians of five.
@@ -18,7 +18,7 @@ Times are wall ms for a new run on a warm worker, medians of five.
 | write 500 MB | 137, 161 | 646 | | 432 | 500 |
 | write 50 MB in 4 KiB calls | 56, 58 | 592 | | 409 | 12,800 |
 
-The column for a new sandbox is a reused one with the keeping of inodes switched off.
+The column for a new sandbox is a reused one with the keeping of inodes switched off. [performance.md](../docs/performance.md#real-tools) has a series on four cores.
 
 ## What a round trip costs at best
 A server in C that does no work answered 10,000 first lookups (`tools/roundtrip.c.txt` at 79a1acc1). The disk's `stat` takes 4 µs a file, so the target allows 15 µs a request, with the program's own work.
