@@ -41,7 +41,10 @@ A campaign of sleeping runs was started on four new workers, on three cores of a
 | 300 | 2.2 s, 6.3 ms | 4.7 s, 10.5 ms | 1.7 s, 4.5 ms; 2.1 s, 4.6 ms |
 | 300 that each write a temporary file | | 2.2 s, 8.6 ms | 2.6 s, 9.9 ms |
 | 2,000 | 17.2 s, 6.9 ms | | 22.7 s, 6.4 ms |
+| 2,000, on eight quiet cores | 4.4 s, 4.6 ms; 5.0 s, 5.4 ms | 5.9 s, 8.1 ms | 4.6 s, 4.4 ms; 4.4 s, 4.4 ms |
+| 2,000 that each write one, on those cores | | | 6.7 s, 9.9 ms |
 
+The automount takes about 60 KB of the kernel's memory for each sandbox. This machine already had 2,700 loop devices, which flatters every run that needs volumes.
 Other changes since 3cc08e0 also lowered a worker's CPU. The parallel attachment was not measured by itself.
 
 Agents that all write temporary files still need a device each. They pay for it when they first write, and no longer hold up the start of others.
