@@ -45,6 +45,7 @@ Statements covered by seeds 0 to 71 before, and by seeds 0 to 299 after. The par
 
 - [`--auto-apply` ran its agent for ever](bugs/auto-apply-runs-for-ever.md) under a rule with a check.
 - [An apply could report six aborts.](bugs/apply-counts-a-sixth-abort.md)
+- [A run with `--resume` ended](bugs/resume-ends-with-its-snapshot.md) if `retain` had just passed its snapshot.
 
 Three kinds of failure were the judge's. A run may be killed between the loss of its worker and its restart. A queued run may be killed before its predecessor fails. A run from a snapshot may land without leaving the snapshot's version, if its reads still hold.
 

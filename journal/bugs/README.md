@@ -325,6 +325,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Git's work did not outlast snapshots and moves](git-lost-in-snapshots.md) | snapshots | fixed |
 | [`--auto-apply` ran its agent for ever under a rule with a check](auto-apply-runs-for-ever.md) | checks | fixed |
 | [An apply could report six aborts](apply-counts-a-sixth-abort.md) | ledger | fixed |
+| [A run with `--resume` ended if `retain` had just passed its snapshot](resume-ends-with-its-snapshot.md) | snapshots | fixed |
 | [`--repair` was not run for a snapshot that was taken in the middle of a repair](repair-ignores-a-snapshots-debts.md) | snapshots | fixed |
 | [One odd file in /tmp cost a moved branch its $HOME](move-loses-home.md) | snapshots | fixed |
 | [A follower skipped output after a move](follower-skips-after-move.md) | snapshots | fixed |

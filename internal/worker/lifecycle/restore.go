@@ -30,6 +30,8 @@ type start struct {
 	repository *pb.SavedRepository
 	// stale says that some of the snapshot's reads had changed already.
 	stale bool
+	// collected says that the last snapshot before a restart was found to be gone as it was loaded.
+	collected bool
 	// move is set until an open branch that has moved here has its first supervisor.
 	move *pb.SavedMove
 }
@@ -75,6 +77,7 @@ func (s *session) restore() error {
 		}
 	case former.once != "":
 		err = s.resumeAfterLoss(saved, err)
+		s.start.collected = errors.Is(err, storeclient.ErrCollected)
 	case err == nil:
 		err = s.startFrom(saved, former)
 	}
@@ -88,10 +91,19 @@ func (s *session) restore() error {
 
 // checkCollected returns an error of restoring, after ending the run if it says that the snapshot is gone.
 func (s *session) checkCollected(err error) error {
-	if errors.Is(err, storeclient.ErrCollected) {
+	if errors.Is(err, storeclient.ErrCollected) && !s.start.collected {
 		s.kill(collectedSnapshot(s.origin.current)) // it outranks the failure of the branch
 	}
 	return err
+}
+
+// beginAgainIfCollected takes the error that ended a session. A run that was to resume can do without its snapshot.
+func (s *session) beginAgainIfCollected(err error) error {
+	if !s.start.collected || !errors.Is(err, storeclient.ErrCollected) {
+		return err
+	}
+	s.origin.attempt = 0
+	return s.resumeAfterLoss(nil, collectedSnapshot(s.origin.current))
 }
 
 func cannotStart(format string, arguments ...any) *ending {

@@ -102,7 +102,8 @@ func (r *Run) play() error {
 
 	// The slot is kept until the bodies are staged. Otherwise a tenant whose shard has stalled
 	// would pile up finished runs, and commit them all at once past its share.
-	return s.noteFork(s.salvage(s.landOrRepair(s.runAgent(), s.leaveSlot, s.repairByCommand)))
+	err = s.landOrRepair(s.runAgent(), s.leaveSlot, s.repairByCommand)
+	return s.noteFork(s.salvage(s.beginAgainIfCollected(err)))
 }
 
 // A repairer is given each conflict of a session. It has the next attempt begun, and brings the branch into it.

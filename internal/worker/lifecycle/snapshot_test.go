@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -40,5 +41,37 @@ func TestTheLeaderMayNotDeferASnapshot(t *testing.T) {
 	run.Execute(1, func() {})
 	if !slices.Equal(ports.slacksUs, []uint32{0}) {
 		t.Errorf("the calls that stored it could wait for %v microseconds", ports.slacksUs)
+	}
+}
+
+// resuming is every port of a run that starts again after a loss, while its last snapshot is being collected.
+type resuming struct{ refusing }
+
+func (r *resuming) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	response, err := r.refusing.Call(ctx, request)
+	if request.GetAccept() != nil {
+		response.Start.Snapshot = "snap-family-last"
+	}
+	return response, err
+}
+
+func (*resuming) Receipt(_ context.Context, tenant, _ string, _ uint64) (*pb.End, uint64, error) {
+	return &pb.End{Receipt: &api.Receipt{Tenant: tenant, Reason: api.ReasonSnapshot}}, 0, nil
+}
+
+func (*resuming) RunBody(context.Context, string, string, *pb.Body) ([]byte, error) {
+	return nil, storeclient.ErrCollected
+}
+
+func TestARunResumesFromTheBeginningIfItsSnapshotIsCollected(t *testing.T) {
+	ports := &resuming{refusing{workspace: branchtest.New(t, nil), exitCode: 7}}
+	host := &lifecycle.Host{Sequencer: ports, Stores: ports, Clock: ports}
+	spec := &api.RunSpec{Id: "run", Command: []string{"agent"}, Resume: true}
+	run, err := lifecycle.New(t.Context(), 1, host, ports, &pb.Execute{Spec: spec})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if receipt := run.Execute(1, func() {}).Receipt; receipt.GetExitCode() != 7 {
+		t.Errorf("its agent did not run: %v", receipt)
 	}
 }
