@@ -6,10 +6,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func connPair(t *testing.T) (near, far *Conn) {
@@ -52,13 +55,12 @@ func TestAConnCarriesMoreThanTheKernelBuffersBothWaysAtOnce(t *testing.T) {
 }
 
 func TestClosingAConnEndsTheCallsThatWait(t *testing.T) {
-	near, far := connPair(t)
+	near, _ := connPair(t)
 	ended := make(chan error)
 	go func() { _, err := near.Read(make([]byte, 1)); ended <- err }()
 	go func() { _, err := near.Write(make([]byte, 8<<20)); ended <- err }()
-	if _, err := far.Read(make([]byte, 1)); err != nil {
-		t.Fatal(err)
-	}
+	awaitParked("chan receive", "(*Conn).Read")
+	awaitParked("chan receive", "(*Conn).awaitRoom")
 	near.Close()
 	for range 2 {
 		if err := <-ended; !errors.Is(err, net.ErrClosed) {
@@ -112,4 +114,92 @@ func TestEverySourceHearsAllItsInputOneCallAtATime(t *testing.T) {
 	}
 	epoll.Unlock()
 	open.Wait()
+}
+
+// awaitParked returns once a goroutine waits, for that reason, inside the function.
+func awaitParked(reason, function string) {
+	stacks := make([]byte, 4<<20)
+	for {
+		for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
+			if strings.Contains(stack, "["+reason) && strings.Contains(stack, function) {
+				return
+			}
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestAWriteThatFillsTheSocketGoesOnWhenThePeerReadsAndSendsRightsOnce(t *testing.T) {
+	near, far := connPair(t)
+	reader, writer := pipe(t)
+	defer syscall.Close(reader)
+	defer syscall.Close(writer)
+	const size = 8 << 20
+	failure := make(chan error)
+	go func() { _, err := near.WriteWithRights(make([]byte, size), reader); failure <- err }()
+	awaitParked("chan receive", "(*Conn).awaitRoom")
+
+	withRights := 0
+	far.Use(func(fd int) {
+		_ = syscall.SetNonblock(fd, false)
+		buffer := make([]byte, 1<<20)
+		for left := size; left > 0; {
+			count, _, flags, _, err := syscall.Recvmsg(fd, buffer, nil, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if flags&syscall.MSG_CTRUNC != 0 {
+				withRights++
+			}
+			left -= count
+		}
+	})
+	if err := <-failure; err != nil || withRights != 1 {
+		t.Errorf("the rights came %d times: %v", withRights, err)
+	}
+}
+
+func TestASourceHearsInputThatArrivesAsItsHandlerReturnsAndCloseWaitsForTheHandler(t *testing.T) {
+	reader, writer := pipe(t)
+	defer syscall.Close(writer)
+	emptied, proceed := make(chan struct{}), make(chan struct{})
+	var source Source
+	err := source.Watch(reader, func() {
+		var count int
+		source.Use(func(fd int) { count, _ = syscall.Read(fd, make([]byte, 8)) })
+		if count > 0 {
+			emptied <- struct{}{}
+			<-proceed
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = syscall.Write(writer, []byte("1"))
+	<-emptied
+	before := source.events.Load()
+	_, _ = syscall.Write(writer, []byte("2"))
+	for source.events.Load() == before {
+		time.Sleep(time.Millisecond)
+	}
+	proceed <- struct{}{}
+	<-emptied
+
+	var closing sync.WaitGroup
+	closing.Go(source.Close)
+	awaitParked("sync.WaitGroup.Wait", "(*Source).Close")
+	close(proceed)
+	closing.Wait()
+}
+
+func TestASourceHearsTheEndOfAnEmptyPipe(t *testing.T) {
+	reader, writer := pipe(t)
+	heard := make(chan struct{})
+	source := Source{HandlesEnd: true}
+	if err := source.Watch(reader, sync.OnceFunc(func() { close(heard) })); err != nil {
+		t.Fatal(err)
+	}
+	defer source.Close()
+	syscall.Close(writer)
+	<-heard
 }
