@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 const emptyTree = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
@@ -40,12 +41,26 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		{"git ls-tree --name-only HEAD", "new"},
 		{"git show HEAD:d", "d/new"},
 		{"git cat-file -p 'HEAD^{tree}'", "newer"},
+		{"git diff --raw v1 HEAD", "d/f"},
+		{"git diff-tree -r v1 HEAD", "a/b/f"},
+		{"git diff-index -z v1", "top"},
+		{"git log --raw --abbrev=4 --no-renames", "far/x/y/f"},
+		{"git rev-list --objects -1 HEAD", "still/f"},
+		{"git ls-tree $(git rev-parse HEAD:d)", "d/f"},
+		{"git ls-tree --name-only HEAD:a b/", "a/b/new"},
+		{"git ls-tree -r $(git rev-parse HEAD:far) x", "far/x/y/f"},
+		{"git show $(git rev-parse --short HEAD:z)", "z/newer"},
+		{"git cat-file -p $(git log -1 --format=%T)", "top"},
+		{"echo HEAD:d/absent | git cat-file --batch-check", "d/absent"},
+		{"git rev-parse HEAD:d/e | git cat-file --batch >/dev/null", "d/e/g.go"},
+		{"cd a; printf 'contents HEAD:./b' | git cat-file --batch-command >/dev/null", "a/b/newer"},
 	} {
 		if c.lookAndRefresh(look[0], "echo 2 >> "+look[1]) == "" {
 			t.Errorf("`%s` does not depend on %s", look[0], look[1])
 		}
 	}
-	const looks = "echo 1 >> top; git add top; git status; git diff HEAD; git log --stat -S line; git show; git ls-tree HEAD z/"
+	const looks = "echo 1 >> top; git add top; git status; git diff HEAD; git log --stat -S line; git show; git ls-tree HEAD z/\n" +
+		"git diff --raw v1 HEAD -- z; git rev-parse HEAD:d; echo HEAD:z/f | git cat-file --batch"
 	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/b/f d/f far/x/y/f d/newest"); got != "" {
 		t.Errorf("commands that show none of these files depend on:\n%s", got)
 	}
@@ -137,4 +152,37 @@ func TestALongDiffGoesOnWhenAFileChangesUnderIt(t *testing.T) {
 		t.Fatalf("got %v\n%s", receipt, c.ok("logs", "long"))
 	}
 	c.prints("+new\n", "cat", "seen")
+}
+
+// askCatFileLate has one cat-file answer a question from before a rival's commit, and one from after it.
+func askCatFileLate(c *cluster, id, first, question, rival string) *api.Receipt {
+	const script = `%s; rm -f /tmp/answers; { echo HEAD; until [ -s /tmp/answers ]; do sleep 0.02; done
+		{ %s
+		[ $BRANCHYARD_ATTEMPT -gt 1 ] || branchyard message receive go --wait 5m; } >&2
+		echo %s; } | git cat-file --batch > /tmp/answers; cp /tmp/answers seen`
+	return c.race(id, fmt.Sprintf(script, first, awaitRival, question), rival+"; branchyard message send go now")
+}
+
+func TestARunningCatFileGivesNoAnswerThatTheRunHasSeenChange(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("dir/f", "old\n")
+	for id, question := range map[string]string{"listed": "HEAD:dir", "created": "HEAD:dir/created"} {
+		receipt := askCatFileLate(c, id, "true", question, "echo fresh | tee dir/fresh-"+id+" > dir/"+id)
+		if got := c.ok("cat", "seen"); receipt.Outcome != api.Committed || !strings.Contains(got, "fresh") {
+			t.Errorf("%s: the run ended as %v, and committed %q", id, receipt, got)
+		}
+		c.run("branchyard message receive go")
+	}
+}
+
+func TestKnownARunningCatFileFailsWhenAFileChangesUnderIt(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("dir/f", "old\n")
+	receipt := askCatFileLate(c, "late", "branchyard refresh", "HEAD:dir/f", "echo fresh > dir/f")
+	if receipt.Outcome == api.Committed {
+		contains(t, c.ok("cat", "seen"), "fresh")
+	} else {
+		contains(t, c.try("logs", "late").stderr, "run it again")
+	}
+	known.Issue(t, receipt.Outcome == api.Committed, receipt)
 }

@@ -35,6 +35,8 @@ const (
 	Keep = "git_keep"
 	// Monitor returns a new token, and as Dirty the files that may have changed since an older one.
 	Monitor = "git_monitor"
+	// Show records the reads of the Paths, Objects and Printed ids that a running command is about to tell of.
+	Show = "git_show"
 )
 
 // The shapes of an index.
@@ -59,6 +61,10 @@ type Request struct {
 	// Listed are the directories whose own names it shows. ShowsIDs says that its listings tell what each file holds.
 	Listed   []string
 	ShowsIDs bool
+	// ShowsTrees says that it lists each tree among its Objects.
+	ShowsTrees bool
+	// Printed are words of its output that may be the ids of files, or their starts.
+	Printed []string
 	// ShowsContent says that it may show files of a commit that it does not name.
 	ShowsContent bool
 	// Objects are the ids of the commits and trees that it names. Literal are those of them that it names by id.
@@ -87,6 +93,8 @@ type Reply struct {
 	Checking bool
 	// MustNotStop says that a conflict may not end the attempt.
 	MustNotStop bool
+	// Outdated says that the command must start again, since something that it shows has just changed.
+	Outdated bool
 	// Trunk is the id of the newest commit that has landed.
 	Trunk string
 	Token string
@@ -114,13 +122,13 @@ func (r *Request) fields() []any {
 	return []any{
 		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Literal, &r.ReadsPaths, &r.ChecksOut, &r.Parents,
 		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
-		&r.FollowsFiles, &r.Trunk, &r.Token, &r.Listed, &r.ShowsIDs, &r.ShowsContent,
+		&r.FollowsFiles, &r.Trunk, &r.Token, &r.Listed, &r.ShowsIDs, &r.ShowsContent, &r.ShowsTrees, &r.Printed,
 	}
 }
 
 func (r *Reply) fields() []any {
 	return []any{
-		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotStop,
+		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotStop, &r.Outdated,
 		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs,
 	}
 }

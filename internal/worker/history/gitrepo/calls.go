@@ -29,6 +29,7 @@ func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply
 	c := &call{Repository: r, Request: request, reply: &gitcall.Reply{Supplied: true, Checking: r.Checkout != nil}}
 	answer := map[string]func() error{
 		gitcall.Open: c.open, gitcall.Prepare: c.prepare, gitcall.Keep: c.keep, gitcall.Monitor: c.monitor,
+		gitcall.Show: c.show,
 	}[name]
 	r.Branch.SyncGitDir()
 	if err := answer(); err != nil {
@@ -68,7 +69,7 @@ func (c *call) open() error {
 		c.ReadHistory()
 	}
 	c.reply.MustNotStop = c.Branch.MustNotStop()
-	listsNames, identified, err := c.readNames()
+	listsNames, identified, err := c.readNames(c.listings(""))
 	if err != nil {
 		return err
 	}
@@ -103,6 +104,9 @@ func (c *call) prepare() error {
 		return err
 	}
 	if err := c.checkStashes(current, named); err != nil {
+		return err
+	}
+	if err := c.readNamedTrees(); err != nil {
 		return err
 	}
 	c.written = files{}

@@ -57,16 +57,23 @@ func unlessOutdated(err error) error {
 	return err
 }
 
-// readNames records the listings that the command shows, and reports whether there are any. If it shows the ids of
-// their files, it returns those files.
-func (c *call) readNames() (found bool, files []string, err error) {
-	var queries []agent.Query
+// listings returns those that the command shows of the tree of a directory.
+func (c *call) listings(top string) (queries []agent.Query) {
+	within := func(dir string) string { return strings.Trim(top+"/"+dir, "/") }
 	for _, dir := range c.Listed {
-		queries = append(queries, agent.Query{Path: dir, MaxDepth: 1, Dirs: true})
+		queries = append(queries, ownNames(within(dir)))
 	}
 	for i := 0; c.ListsNames && i < len(c.Subtrees); i++ {
-		queries = append(queries, agent.Query{Path: c.Subtrees[i]})
+		queries = append(queries, agent.Query{Path: within(c.Subtrees[i])})
 	}
+	return queries
+}
+
+func ownNames(dir string) agent.Query { return agent.Query{Path: dir, MaxDepth: 1, Dirs: true} }
+
+// readNames records some listings, and reports whether any exists. If the command shows the ids of their files, it
+// returns those files.
+func (c *call) readNames(queries []agent.Query) (found bool, files []string, err error) {
 	for _, query := range queries {
 		query.Hidden, query.NoIgnore, query.Links = true, true, true
 		hits, err := c.Branch.Search(query)

@@ -53,8 +53,8 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 	if !c.ownIndex {
 		git.useIndex(noIndex)
 	}
-	if opened.Checking {
-		return git.run()
+	if opened.Checking || c.printsIDs() || c.readsNames() {
+		return c.runRelayed(git)
 	}
 	return git.become()
 }
@@ -133,7 +133,7 @@ func (c *command) runOnCopy(prepared *gitcall.Reply) (changed []byte, err error)
 	} else {
 		git := c.process()
 		git.useIndex(index)
-		err = git.run()
+		err = c.runRelayed(git)
 	}
 	if changed, _ = os.ReadFile(index); bytes.Equal(changed, prepared.Index) {
 		changed = nil

@@ -37,6 +37,9 @@ func Main(program string, args []string) int {
 	if err == nil {
 		return 0
 	}
+	if errors.Is(err, errOutdated) && os.Getenv(retriedVariable) != "" {
+		return exitRefused
+	}
 	exit, fromGit := err.(*exec.ExitError) //nolint:errorlint // a wrapped one is a failure of ours
 	if !fromGit {
 		fmt.Fprintln(os.Stderr, "fatal:", err)

@@ -36,6 +36,9 @@ func hasOnly(args []string, list string) bool {
 
 const digits = "0123456789"
 
+// An id may be cut to its first digits.
+const shortestID, longestID = 4, 2 * len(gitformat.ID{})
+
 // logsNamedFiles reports whether the command is git log with a patch, and its pathspecs are all single files.
 // It looks at the paths that the command names, which are reads already.
 func (c *command) logsNamedFiles(paths []string) bool {
@@ -59,7 +62,6 @@ func (c *command) logsNamedFiles(paths []string) bool {
 
 // namesEmptyTree reports whether a comparison starts from nothing, and so lists every file.
 func namesEmptyTree(args []string) bool {
-	const shortestID = 4
 	empty := gitformat.Hash(gitformat.KindTree, nil).String()
 	return slices.ContainsFunc(args, func(word string) bool {
 		return slices.ContainsFunc(revisionsIn(word), func(name string) bool {

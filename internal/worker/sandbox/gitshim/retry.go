@@ -25,13 +25,15 @@ const (
 	retriedVariable = "BRANCHYARD_GIT_RETRIED"
 	// heldBytes is how much output is held back meanwhile. More would have `git log -p | head` read more files.
 	heldBytes = 256 << 10
+	// exitRefused ends a try that was refused a file.
+	exitRefused = exitFatal + int(syscall.SIGBUS)
 )
 
 // mayRetry reports whether a failed try of the command leaves nothing but output.
 func (c *command) mayRetry() bool {
 	_, err := unix.IoctlGetTermios(syscall.Stdout, unix.TCGETS)
 	toTerminal := err == nil
-	takesInput := c.name == "cat-file" || slices.Contains(c.args, "--stdin") || slices.Contains(c.args, "-")
+	takesInput := c.readsNames() || slices.Contains(c.args, "--stdin") || slices.Contains(c.args, "-")
 	makesFiles := c.name == "format-patch" && !slices.Contains(c.args, "--stdout")
 	return c.showsContent() && !toTerminal && !takesInput && !makesFiles && os.Getenv(retriedVariable) == ""
 }
@@ -97,5 +99,5 @@ func (p *printed) resume(output io.Reader) (held []byte, err error) {
 
 func wasRefusedAFile(err error) bool {
 	exit, fromGit := errors.AsType[*exec.ExitError](err)
-	return fromGit && exitCode(exit) == exitFatal+int(syscall.SIGBUS)
+	return fromGit && exitCode(exit) == exitRefused
 }

@@ -53,7 +53,8 @@ func (c *command) request() *gitcall.Request {
 		ReadsPaths: c.history || c.describes, ChecksOut: c.checksOut, Parents: c.parents,
 		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions,
 		Listed: c.listedDirs(), ShowsIDs: c.showsIDs, ShowsContent: c.showsContent(),
-		Shape: c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
+		ShowsTrees: c.name == "show" || c.name == "cat-file" && c.showsIDs,
+		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	for _, word := range operands(c.args) {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
@@ -192,6 +193,11 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 	if !c.parents { // the worker always makes HEAD ready
 		names = slices.DeleteFunc(names, func(name string) bool { return name == "HEAD" })
 	}
+	return c.addObjects(request, names)
+}
+
+// addObjects adds the commits and trees among some names.
+func (c *command) addObjects(request *gitcall.Request, names []string) error {
 	// Git gives up at some names, such as an upstream that is not set, and is then asked about the rest.
 	for len(names) > 0 {
 		answers, err := c.objectsNamed(names)
