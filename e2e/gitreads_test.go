@@ -186,3 +186,14 @@ func TestKnownARunningCatFileFailsWhenAFileChangesUnderIt(t *testing.T) {
 	}
 	known.Issue(t, receipt.Outcome == api.Committed, receipt)
 }
+
+// Git maps its objects. Abbreviating an id lists a folder of them, and the last commands add to those folders.
+func TestOneGitCommandTakesNoObjectFromAnother(t *testing.T) {
+	c := upSmall(t)
+	c.sh("mkdir a b; seq 200000 > a/large; for n in $(seq 100); do echo a$n > a/$n; echo b$n > b/$n; done")
+	const script = `object=.git/branchyard/objects/files/$(git rev-parse HEAD:a/large | sed 's,..,&/,')
+		exec 3< $object
+		git ls-tree --abbrev HEAD a/ >&2; git ls-tree HEAD b/ >&2; git rev-parse HEAD
+		cmp - $object <&3`
+	c.sh(script)
+}

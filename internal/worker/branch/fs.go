@@ -90,6 +90,10 @@ func (f FS) Restat(path string) (agent.Info, error) {
 // StillDir reports whether a directory is one yet, when no program has asked. It records the read, and leaves it owed if not.
 func (f FS) StillDir(path string) bool {
 	b := f.Branch
+	if f.IsServed(path) {
+		info, err := b.repository.Stat(path)
+		return err == nil && info.Mode&agent.ModeType == agent.ModeDir
+	}
 	stays, _ := call(b, nil, "stat", path, func() (bool, error) {
 		restore := b.stillOwing(path)
 		e, err := b.find(path, excusable)
