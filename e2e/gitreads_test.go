@@ -54,6 +54,7 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		{"echo HEAD:d/absent | git cat-file --batch-check", "d/absent"},
 		{"git rev-parse HEAD:d/e | git cat-file --batch >/dev/null", "d/e/g.go"},
 		{"cd a; printf 'contents HEAD:./b' | git cat-file --batch-command >/dev/null", "a/b/newer"},
+		{"/usr/bin/git ls-files", "far/new"},
 	} {
 		if c.lookAndRefresh(look[0], "echo 2 >> "+look[1]) == "" {
 			t.Errorf("`%s` does not depend on %s", look[0], look[1])
@@ -196,4 +197,11 @@ func TestOneGitCommandTakesNoObjectFromAnother(t *testing.T) {
 		git ls-tree --abbrev HEAD a/ >&2; git ls-tree HEAD b/ >&2; git rev-parse HEAD
 		cmp - $object <&3`
 	c.sh(script)
+}
+
+func TestKnownATreeThatAnotherProgramListsIsNoRead(t *testing.T) {
+	c := upSmall(t)
+	c.put("dir/f", "1\n")
+	changes := c.lookAndRefresh("/usr/bin/git ls-tree HEAD dir/ | grep dir/f", "touch dir/new")
+	known.Issue(t, changes != "", "a refresh reports:", changes)
 }

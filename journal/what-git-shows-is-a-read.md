@@ -55,5 +55,21 @@ second, such an agent's diff of 400 files died of SIGBUS three times in three.
 
 The command still fails if the next try differs, or if it writes to a terminal, reads its input or is `/usr/bin/git`. It shows nothing stale, and the next one starts from the head.
 
-Still covered only by `read_history`: that no later commit exists, and so which files a comparison leaves out. Ids in `diff --raw` are not reads,
-nor is a tree that is named by its id or on `cat-file`'s input.
+Still covered only by `read_history`: that no later commit exists, and so which files a comparison leaves out. So is a directory's id.
+
+## Ids, and names that are not among the words
+
+Thirteen more commands recorded nothing: `diff --raw` and its like, `ls-tree` or `show` of a tree by its id, and `cat-file --batch` of a tree or a missing path.
+
+| option | verdict |
+| --- | --- |
+| add `--dirstat=101`, which opens each blob and prints nothing | On paper: it makes `diff-tree` recursive, and replaces its default format |
+| a printed tree's id reads all that is under it | On paper: `cat-file -p HEAD` would read the workspace |
+| **relay the output, and read each file whose id a word may be** | chosen. It needs no parser for each format. A word that only looks like an id costs a read |
+| **relay `cat-file`'s input, and find a named tree's path by its id** | chosen |
+
+On 1,150 imported commits the output was the same, and no command that takes its input at once was slower, in one try each on a busy machine.
+A caller that waits for each answer of `cat-file` pays 4 ms for a name that is not a whole id, where it paid 0.3 ms, since another git resolves it.
+
+A program that opens `.git` by itself now reads every name when it takes the index. The trees that it lists are still not reads. A separate folder of
+objects for such programs would show most of them, but not the root or the run's own trees, which are files in `.git/objects`.

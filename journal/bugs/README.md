@@ -84,6 +84,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [After `restore` and `retain`, an import undid commits](restored-import-forgets-exports.md) | git | fixed |
 | [A shallow clone was merged as unrelated](shallow-import-not-refused.md) | git | fixed |
 | [After an upgrade, a second tenant's import lost its base](upgraded-import-loses-base.md) | git | fixed |
+| [Two git commands at once broke each other](git-commands-break-each-other.md) | git | fixed |
 | [`git restore` undid a rival's commit](restore-undoes-rival.md) | git | fixed |
 | [`git checkout HEAD~1` dropped the agent's commit](checkout-drops-commit.md) | git | fixed |
 | [`git mv a docs/` made a file called `docs`](mv-into-missing-folder.md) | git | fixed |

@@ -60,6 +60,11 @@ var _ agent.Searcher = (*Branch)(nil)
 // Search implements agent.Searcher.
 func (b *Branch) Search(query agent.Query) ([]agent.Hit, error) {
 	b.sync("")
+	return b.SearchNames(query)
+}
+
+// SearchNames is Search for a query that depends on no file's content. The mount may call it while it serves a request.
+func (b *Branch) SearchNames(query agent.Query) ([]agent.Hit, error) {
 	return call(b, nil, "search", query.Path, func() ([]agent.Hit, error) {
 		if b.options.Searches == nil {
 			return nil, withErrno(errors.New("this branch cannot search"), syscall.EINVAL)

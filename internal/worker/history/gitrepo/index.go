@@ -109,8 +109,13 @@ func (r *Repository) readStaged(t *trunk, path string) (staged, error) {
 	return t.compare(index, nil)
 }
 
-// fullIndex returns the index for a program that opens the repository by itself. It takes time by the workspace's size.
+// fullIndex returns the index for a program that opens the repository by itself. It takes time by the workspace's size,
+// and is a read of every file's name.
 func (r *Repository) fullIndex(current *state) ([]byte, error) {
+	listing := call{Repository: r, Request: &gitcall.Request{Subtrees: []string{""}, ListsNames: true}}
+	if err := listing.readTreeAt(""); err != nil {
+		return nil, err
+	}
 	changes, err := r.readStaged(current.trunk, gitcall.Index)
 	if err != nil {
 		return nil, err

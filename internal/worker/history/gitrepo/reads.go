@@ -76,7 +76,7 @@ func ownNames(dir string) agent.Query { return agent.Query{Path: dir, MaxDepth: 
 func (c *call) readNames(queries []agent.Query) (found bool, files []string, err error) {
 	for _, query := range queries {
 		query.Hidden, query.NoIgnore, query.Links = true, true, true
-		hits, err := c.Branch.Search(query)
+		hits, err := c.Branch.SearchNames(query)
 		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EACCES) {
 			continue
 		}
