@@ -77,7 +77,10 @@ func TestFollowingAdviceKeepsALimitThatNoRunHadReached(t *testing.T) {
 	const script = `[ $(stat -c %s limited) -ge 1000 ] || echo $0 >> limited`
 	c := up(t)
 	b := c.dashboard()
-	adviceAfterRace(c, b, "limited", "none\n", script)
+	words, policy := adviceAfterRace(c, b, "limited", "none\n", script)
+	if policy != "" {
+		contains(t, words, "when runs stop at some count or size, give the file no rule")
+	}
 	flag := b.text("[id='path-limited'] .advice code")
 
 	c.put("limited", strings.Repeat("\n", 996))
