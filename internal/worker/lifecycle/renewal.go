@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -33,6 +34,18 @@ func (w *watch) deadline() time.Duration {
 		return limit
 	}
 	return max(limit, min(w.renewal.at+limit, w.session.longestTimeLimit()))
+}
+
+// timeoutEnding names the limit that set the deadline.
+func (w *watch) timeoutEnding() *ending {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	limit, deadline := w.session.timeLimit(), w.deadline()
+	ended := timedOut(limit)
+	if deadline < w.renewal.at+limit {
+		ended.detail = fmt.Sprintf("An attempt ran for %v, which is all that its tenant's --max-timeout allows.", deadline)
+	}
+	return ended
 }
 
 // logRenewal tells the leader of the deadline once the attempt has outlived the last that it heard of. That is soon

@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -63,6 +64,9 @@ func TestCommandsRenewAnOpenBranchUpToTheLongestTimeLimit(t *testing.T) {
 			receipt := run.Execute(1, func() {}).Receipt
 			if late := time.Since(start) - want; receipt.GetReason() != api.ReasonTimeLimit || late < 0 || late > time.Second {
 				t.Errorf("after %d commands and %v it ended with %v", commands, time.Since(start), receipt)
+			}
+			if blamesTenant := strings.Contains(receipt.Detail, "--max-timeout"); blamesTenant != (commands == 2000) {
+				t.Errorf("after %d commands the receipt says: %s", commands, receipt.Detail)
 			}
 			if logged := time.Duration(ports.loggedMs.Load()) * time.Millisecond; logged != want {
 				t.Errorf("after %d commands the leader allows %v, want %v", commands, logged, want)

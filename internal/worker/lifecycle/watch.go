@@ -195,7 +195,7 @@ func (w *watch) tick() {
 	}
 	switch {
 	case expired:
-		s.stop(timedOut(s.timeLimit()))
+		s.stop(w.timeoutEnding())
 	case poll:
 		s.poll()
 	case look:
