@@ -10,6 +10,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/failover"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
@@ -36,6 +37,7 @@ type execution struct {
 	worker *worker
 	// The same, for other threads, while its answer is awaited.
 	executing atomic.Pointer[rpc.Client]
+	restarts  failover.Backoff
 	// Set if the gateway refused the request itself.
 	doubt *doubt
 	// The result has all of the run's output.

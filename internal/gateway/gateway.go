@@ -47,6 +47,7 @@ type gateway struct {
 	ready   atomic.Bool
 	usage   usage
 	pins    pins
+	polls   pollPacer
 	queue   *queue.Service
 
 	snapshots  SnapshotConverter

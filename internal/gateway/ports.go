@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
 
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -32,10 +34,22 @@ func (p ports) StoredEnds(tenant string, ids []string) ([]string, uint64, error)
 }
 
 func (p ports) AwaitWorker(ctx context.Context, name, id string) {
-	for _, n := range p.g.link.Config().Nodes {
-		// The placer fails this call if the worker is lost later.
+	worker := p.g.liveWorker(name)
+	if worker == nil {
+		return
+	}
+	// The placer fails this call if the worker is lost later. However it ends, the leader has the answer.
+	_, err := workerapi.Await.Call(ctx, p.g.node.Peers.To(worker.Address), &pb.Await{Run: id})
+	if errors.Is(err, rpc.ErrUnreachable) {
+		p.g.polls.wait(ctx, func() bool { return p.g.liveWorker(name).GetIncarnation() != worker.Incarnation })
+	}
+}
+
+func (g *gateway) liveWorker(name string) *pb.Node {
+	for _, n := range g.link.Config().Nodes {
 		if n.Name == name && n.Role == identity.Worker && !n.Lost {
-			_, _ = workerapi.Await.Call(ctx, p.g.node.Peers.To(n.Address), &pb.Await{Run: id}) // the leader has the answer
+			return n
 		}
 	}
+	return nil
 }

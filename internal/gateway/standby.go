@@ -16,6 +16,8 @@ import (
 const (
 	// standByDelay paces a gateway that cannot reach the leader, or find a worker, for a run that may need a restart.
 	standByDelay = 250 * time.Millisecond
+	// The delay between offers of a restart doubles up to this. The leader waits for the next for several times as long.
+	longestRestartDelay = 4 * time.Second
 	// latestAcceptance is how long a silent worker keeps its lease. An orphan waits for longer than that.
 	latestAcceptance = 10 * time.Second
 	handOverPatience = time.Second
@@ -122,7 +124,7 @@ func (e *execution) sendAgain(ctx context.Context, request *pb.Execute) (*pb.Exe
 func (e *execution) sendRestart(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
 	executed, err := e.send(ctx, request)
 	if executed.GetReceipt() == nil {
-		sleep.For(ctx, standByDelay)
+		sleep.For(ctx, e.restarts.Next(nil, standByDelay, longestRestartDelay))
 	}
 	return executed, err
 }

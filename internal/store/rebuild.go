@@ -31,6 +31,9 @@ import (
 const (
 	// A shard is far behind if it lacks farEntries of the log, and one part in farPart of what it has.
 	farEntries, farPart = 1024, 4
+	// A shard that has been serving is copied only once it has been far behind for this long. It may have met a burst
+	// of reads, and replaying those seconds costs far less.
+	lagBeforeCopy = time.Minute
 	// copyPatience is how long a copy waits for some peer to give its next page, before it is given up.
 	copyPatience = 30 * time.Second
 	copyRest     = 500 * time.Millisecond
@@ -45,6 +48,17 @@ type standing struct {
 	current atomic.Bool   // it has caught up, so a read that is ahead of it will not wait long
 	copied  atomic.Uint64 // the index of the copy, until the shard has caught up
 	movedAt atomic.Int64  // when it last made headway before that, in Unix nanoseconds
+	// lagSince is when it fell far behind while it was current, or zero.
+	lagSince atomic.Int64
+}
+
+// worthCopying is asked of a shard that is far behind.
+func (s *standing) worthCopying(now time.Time) bool {
+	if s.tried.Load() || !s.current.Load() {
+		return !s.tried.Load()
+	}
+	s.lagSince.CompareAndSwap(0, now.UnixNano())
+	return now.Sub(time.Unix(0, s.lagSince.Load())) >= lagBeforeCopy
 }
 
 // wantedLog returns ShardProgress.CopiedIndex.
@@ -81,11 +95,14 @@ func (s *server) orderCopy(order copyOrder) {
 // copyFarBehind orders copies of those of a request's shards that are far behind, and reports whether there were any.
 func (s *server) copyFarBehind(r *replica.Replica, request *pb.FeedRequest, committed uint64) (ordered bool) {
 	if request.FromIndex+farEntries > committed || !s.configured.Load() {
+		for _, shard := range request.Shards {
+			s.shards[shard].lagSince.Store(0)
+		}
 		return false
 	}
 	for _, shard := range r.Progress() {
 		far := shard.AppliedIndex + max(farEntries, shard.AppliedIndex/farPart)
-		if far < committed && slices.Contains(request.Shards, shard.Shard) && !s.shards[shard.Shard].tried.Load() {
+		if far < committed && slices.Contains(request.Shards, shard.Shard) && s.shards[shard.Shard].worthCopying(time.Now()) {
 			s.orderCopy(copyOrder{shard.Shard, far, 0})
 			ordered = true
 		}

@@ -53,7 +53,7 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		lines = prefetch.AddSlice(prefetch.AddSlice(lines, c.lines), c.reserved)
 		lines = prefetch.AddSlice(lines, firstFew(c.asks.keys, keysAhead))
 		lines = prefetch.Add(lines, s.runs.place(c.serial))
-		if c.newRun != nil || c.commit != nil {
+		if c.newRun != nil || c.commit != nil || c.namesRun {
 			lines = prefetch.Add(lines, s.runs.chain(c.idHash))
 		}
 	}
@@ -65,7 +65,7 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 			lines = s.ended.line(lines, c.asks.keys[0])
 			lines = prefetch.Add(lines, s.leases.slot(c.lease))
 		}
-		if c.newRun != nil || c.commit != nil {
+		if c.newRun != nil || c.commit != nil || c.namesRun {
 			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))
 		}
 	}
@@ -73,6 +73,9 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		if r := s.runs.bySerial(c.serial); r != nil {
 			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.began)
 			lines = s.ended.line(lines, r.endedKey)
+		}
+		if c.namesRun && *s.runs.chain(c.idHash) != nil {
+			lines = prefetch.Add(lines, (*s.runs.chain(c.idHash)).Accepted)
 		}
 		lines = s.reservations.LockLines(lines, c.reserved)
 	}
@@ -113,6 +116,10 @@ func linesOf(c *call) prefetch.List {
 	case *pb.Request_Accept:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Accept)
 		lines = prefetch.Add(prefetch.Add(lines, c.newRun), c.newRun.Accepted)
+	case *pb.Request_GetRun:
+		lines = prefetch.AddString(prefetch.Add(prefetch.Add(lines, kind), kind.GetRun), kind.GetRun.GetRun())
+	case *pb.Request_AwaitLoss:
+		lines = prefetch.AddString(prefetch.Add(prefetch.Add(lines, kind), kind.AwaitLoss), kind.AwaitLoss.GetRun())
 	case *pb.Request_Check:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Check)
 	case *pb.Request_Reserve:

@@ -39,6 +39,7 @@ type call struct {
 	reserved []keys.Key // some that it looks up among the reservations
 	serial   uint64
 	idHash   uint64 // of its run's id
+	namesRun bool   // by that id, and not by a serial
 
 	overdue bool          // it is a new run, and has waited for too long
 	due     time.Duration // when it is answered WAITING
@@ -73,6 +74,10 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 				kind.Submit.Receipt = &api.Receipt{}
 			}
 		}
+	case *pb.Request_GetRun:
+		id, c.namesRun = kind.GetRun.GetRun(), true
+	case *pb.Request_AwaitLoss:
+		id, c.namesRun = kind.AwaitLoss.GetRun(), true
 	case *pb.Request_Heartbeat:
 		for _, demand := range kind.Heartbeat.GetDemands() {
 			demand.Tenant = intern(demand.Tenant)

@@ -10,13 +10,19 @@ import (
 func leaseOf(node string, incarnation uint64) uint64 { return max(hashID(node)^incarnation, 1) }
 
 // A leaseSet has the leases that have not run out. It uses open addressing, so that a lookup can be loaded ahead.
-type leaseSet struct{ slots []uint64 }
+type leaseSet struct {
+	slots   []uint64
+	workers int // how many of them are workers'
+}
 
 func newLeaseSet(nodes []*pb.Node) *leaseSet {
-	s := &leaseSet{make([]uint64, 2<<bits.Len(uint(len(nodes))))}
+	s := &leaseSet{slots: make([]uint64, 2<<bits.Len(uint(len(nodes))))}
 	for _, node := range nodes {
 		if lease := leaseOf(node.Name, node.Incarnation); !node.Lost {
 			*s.find(lease) = lease
+		}
+		if node.Role == roleWorker && !node.Lost {
+			s.workers++
 		}
 	}
 	return s

@@ -178,12 +178,29 @@ func (nm *nodeManager) expireLeases() {
 			nm.leasesDue = true
 			return
 		}
+		if !nm.state.runs.byNode.has(node.Name) {
+			nm.indexSilentNodes()
+		}
 		nm.loseRunsOf(node, "stopped answering")
 		next := node.CloneVT()
 		next.Lost = true
 		nm.reconfigure(&pb.Reconfigured{SetNode: next})
 		lost++
 	}
+	if lost == 0 {
+		nm.state.runs.byNode = nil
+	}
+}
+
+// indexSilentNodes prepares for the loss of the nodes whose leases have run out, or may soon.
+func (nm *nodeManager) indexSilentNodes() {
+	var silent []string
+	for _, node := range nm.state.config.Nodes {
+		if !node.Lost && nm.clock-nm.members[node.Name].heard > otherLease {
+			silent = append(silent, node.Name)
+		}
+	}
+	nm.state.runs.byNode = nm.state.runs.indexNodes(silent...)
 }
 
 // loseRunsOf reports whether the node had runs, and if so counts a crash against it.

@@ -3,10 +3,7 @@ package ledger
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
-
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (
@@ -21,7 +18,7 @@ type offers map[uint64]time.Duration
 
 // noteOffer records that a gateway has asked for an orphan, as it does before each worker that it tries.
 func (rm *runManager) noteOffer(r *run) {
-	if slices.ContainsFunc(rm.state.config.Nodes, func(node *pb.Node) bool { return node.Role == roleWorker && !node.Lost }) {
+	if rm.state.leases.workers > 0 {
 		rm.offers[r.Serial] = rm.clock
 	}
 }

@@ -23,6 +23,7 @@ type runTable struct {
 	count      int
 	nextSerial uint64
 	frozen     []*frozenRuns // that may not have been read yet
+	byNode     nodeIndex
 }
 
 // An idPart has the runs whose ids' hashes start alike. Each part grows by itself, so that no step is long.
@@ -92,6 +93,7 @@ func (t *runTable) add(r *run) {
 	page := t.pages[number]
 	page.runs[r.Serial%pageRuns], page.nodes[r.Serial%pageRuns] = r, r.nodeHash
 	t.part(r.idHash).add(r)
+	t.byNode.add(r.nodeHash, r.Serial)
 	t.counts[number], t.count, t.nextSerial = t.counts[number]+1, t.count+1, r.Serial+1
 }
 
@@ -99,6 +101,7 @@ func (t *runTable) add(r *run) {
 func (t *runTable) setNode(r *run) {
 	r.nodeHash = uint32(hashID(r.Node))
 	t.pages[r.Serial/pageRuns-t.firstPage].nodes[r.Serial%pageRuns] = r.nodeHash
+	t.byNode.add(r.nodeHash, r.Serial)
 }
 
 func (p *idPart) add(r *run) {
@@ -180,22 +183,6 @@ func (t *runTable) between(first, end uint64) iter.Seq[*run] {
 			}
 		}
 	}
-}
-
-// on returns the runs that a node executes, oldest first.
-func (t *runTable) on(node string) (runs []*run) {
-	hash := uint32(hashID(node))
-	for _, page := range t.pages {
-		if page == nil {
-			continue
-		}
-		for i, other := range &page.nodes {
-			if other == hash && page.runs[i] != nil {
-				runs = append(runs, page.runs[i])
-			}
-		}
-	}
-	return slices.DeleteFunc(runs, func(r *run) bool { return r.Node != node || r.orphaned })
 }
 
 func (t *runTable) oldestSerial() uint64 {
