@@ -47,6 +47,21 @@ Each lost worker and each step of a shard's move makes an epoch, which every wor
 after a zone is lost. The leader now leaves out the nodes, shards and tenants that have not changed, at two bytes each. Having gateways serve it would have saved only four fifths.
 The base is named by a tag, since a cluster whose log went back uses some epochs twice.
 
+## A lost zone
+
+With 550,000 live runs, the new leader's thread stayed full for the 45 s that we watched. None of these changes had been tried on separate machines when this was written.
+
+| cause | share of the thread | now |
+| --- | --- | --- |
+| Each lost worker's runs were found by a pass over all runs | 44%, at first | One pass indexes every silent node. `BenchmarkFindingAZonesRuns` takes 85 ms, against 4.3 s |
+| Each attempt that lacked a sandbox looked at every waiting run | 51%, later | It looks only at those that wait for it |
+| Gateways asked about each run of a silent worker twice in 2 s, and offered a refused restart four times a second | 10% | A gateway's polls are 4 ms apart, for a wait of 10 s at most. Offers back off to 4 s. The leader loads these calls ahead |
+
+A list of runs for every node would have been simpler, but would cost each run some misses of the cache.
+
+In the same trial two stores fell a few seconds behind, and copied all their shards. "Far behind" counts entries, and a log that has had only imports has few.
+A shard that has been serving must now stay that far behind for a minute.
+
 ## The deciding thread, on cores of its own
 
 | release 0.3 and d7a91361, µs for a commit | deciding | ratio | a follower |
