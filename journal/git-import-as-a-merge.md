@@ -70,3 +70,24 @@ source files, with one node of each role, on a 32-core machine with a load of 40
 
 Setting the LFS filter for every checkout failed where `git-lfs` is not installed: git dies when a filter process does not start,
 even one that is not required.
+
+## The rules as built
+
+| the revision and the workspace | result |
+| --- | --- |
+| changed a file alike, or one its mode and the other its content | merged |
+| both changed a file's content | merged under its [rule](../docs/merging.md), also with edits that land during the import. The rule's `check` must then pass. With no rule, a conflict |
+| the same, with no rule and `--merge-lines` | merged by lines, unless the file is binary or its `merge` attribute says otherwise |
+| both changed a project's manifests or lockfile | judged [together](../docs/merging.md#a-manifest-and-its-lockfile). A conflict if a rule for any of those has a `check` |
+| both added the same line under `append` or `changelog` | a conflict, since it may be one commit that was rebased or squashed |
+| one deleted or renamed a file, and the other changed it or renamed it otherwise | a conflict. Edits do not follow a rename, nor new files a renamed directory |
+| one has a file where the other needs a directory | a conflict |
+| have no commit in common | only new and equal files merge. A shallow clone is refused |
+| may have in common a commit of a long import, whose last 256 the repository lacks | refused: `git fetch`, or name the base with `--base` |
+| have in common an export that cannot be verified, or an import that only another tenant knows of | refused: name the base with `--base` |
+
+An import that merges a file's content says who last changed it, in the trailer `Merged-With`. It names the newest eight such commits.
+
+An export continues a branch only if its tip has both the hash and the files of one of this cluster's versions. An export of part of the workspace names its prefixes in the trailer `Branchyard-View`.
+The file `.git/branchyard-written` lists the tips that exports wrote there. Any other exported commit is compared with the workspace file by file before it is trusted.
+A backup has no history to compare with, so an export from before it is known by its cluster, version and committer.

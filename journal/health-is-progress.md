@@ -60,3 +60,15 @@ is too late for the runs lost in the first. So a restart also avoids the worker 
 | a worker cannot reach a majority of a shard's stores, though they are up | 10 s | gets no new runs | its runs start again elsewhere, 10 s later |
 | a worker loses its runs three times in 2 minutes | at once | gets no new runs | it gets them again once it has stayed up for 30 s |
 | any node's disk does not answer | 10 s | as above, if it is a store or a worker | replace a sequencer or a gateway yourself |
+
+## What a stall leads to
+
+| a node is stalled when | and then |
+| --- | --- |
+| a store has not applied and synced the log for 15 s | its shards are copied elsewhere 15 s later |
+| a store's copy of a shard has not advanced for 15 s | another store takes the copy |
+| a worker has not reached a majority of a shard's stores for 10 s, though they are up | it gets no new runs, and its runs start again elsewhere 10 s later |
+| a worker has lost its runs three times in 2 minutes | it gets no new runs until it has stayed up for 30 s |
+| its disk has not answered for 10 s | a store or a worker loses its work as above. Replace a sequencer or a gateway yourself |
+
+A store's silences and stalls add up, so one that works only now and then is replaced too.

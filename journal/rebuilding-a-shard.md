@@ -79,3 +79,12 @@ rests 50 times as long as it works, or 3 times if there is a horizon, the disk i
 A start reads no old bodies, so flipped bits go unnoticed until a read or a scrub meets them.
 
 A piece that no peer can replace is asked for twice a second.
+
+## When a store copies, and when bodies are staged again
+
+A shard is copied when it lacks 1,024 entries and a fifth of the log, or the log is trimmed past it. A store sets its folder aside when Pebble's files are damaged, or a read of them
+fails twice with `EIO`. The new folder has hard links to the old segments, so their sound pieces need no room or copying. A missing or short segment shows at the start, from the recorded sizes.
+With more than 65,536 pieces that no peer can replace, a store stays `starting`. On a nearly full disk it applies another 16 MiB after it stops staging, and keeps 32 MiB in reserve.
+
+A commit names the stores that staged its bodies, and their *incarnations*. A store takes a new incarnation whenever staged bodies may be gone: when it starts,
+sets its folder aside, drops a shard, finds a damaged piece, or ends a scrub after that.

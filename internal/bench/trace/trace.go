@@ -1,5 +1,3 @@
-// Package trace reads, writes and generates workloads in the format agent-trace/1, which
-// docs/benchmarks.md describes: a header that gives the initial workspace, then one agent run a line.
 package trace
 
 import (

@@ -1,10 +1,11 @@
 // Package backup saves one snapshot of a cluster to a file, and loads it into a new cluster.
 //
-// A backup is a tar archive compressed with zstd, whose checksum covers all of it. Its first entry is
-// branchyard.json: the format, the version, the tenants and the policy. Then come files/PATH, and one
-// entry for each context value, counter and message, with its key in the extended header BRANCHYARD.key.
-// The queue's values and runs' snapshots follow in the same way.
-// Images are described in the first entry, and their parts come last.
+// A backup is a tar archive compressed with zstd, whose checksum covers all of it. Its first entry is branchyard.json:
+// the format (1), the version, the tenants, the policy, the images, and the clusters that the workspace has been in,
+// which let a git export continue. Then come files/PATH, and an entry named context, counter, message, queue or
+// snapshot for each value, with its key in the extended header BRANCHYARD.key. The queue's values are as package queue
+// stores them. A snapshot is a SavedRun, with its owner in BRANCHYARD.tenant. Images' parts come last, each in an entry
+// named image-part.
 package backup
 
 import (

@@ -1,8 +1,3 @@
-// Package chaos injects seeded faults into a local cluster of real processes under load, and checks
-// that they cost only time.
-//
-// A seed fixes the load and the order of the faults. Real processes do not repeat their timing, so
-// a failure keeps the cluster's folder, with every node's log and the clients' history.
 package chaos
 
 import (

@@ -1,13 +1,3 @@
-// Package replica holds one store's copies of its shards: every version of every name, bodies, history
-// and receipts. It has no goroutine, clock or socket of its own; package store drives it.
-//
-// Rows are facts. The log determines each one, none is ever changed, and a read at a version ignores
-// those after it. So applying an entry twice, or merging in a peer's rows, is harmless. That lets Pebble
-// run without a write-ahead log: a shard's position is written after its rows, a crash
-// returns both to some earlier moment, and the cluster's log supplies the rest. Bodies cannot be replayed,
-// so they go to synced segments before any row refers to them. docs/storage.md has the formats.
-//
-// Every method is safe for concurrent use, but Close must come after all others have returned.
 package replica
 
 import (

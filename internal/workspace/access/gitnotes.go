@@ -3,12 +3,16 @@ package access
 import "strings"
 
 // The context keys in which imports from git note what files cannot hold. Each ends with the path that it is about.
+// A tenant that may write only part of the prefix keeps its notes under private/TENANT/, and nobody else relies on
+// them. private/TENANT/git-import, which release 0.1 wrote, is still read, and reverting such an import sets it back.
 const (
 	// GitImports is followed by a commit id, a slash and the directory that the commit was imported into.
+	// Its value is JSON: the merge bases, the notes that it built on, and up to 256 of the commits that it brought.
 	GitImports = "git-import/"
-	// GitSubmodules is followed by a submodule's path.
+	// GitSubmodules is followed by a submodule's path. Its value is the submodule's commit.
 	GitSubmodules = "git-submodule/"
 	// GitRestored is followed by a number. These keys come with a backup, and are about the whole workspace.
+	// They hold fingerprints of the files in imported directories that did not come from git.
 	GitRestored = "git-restored/"
 )
 
