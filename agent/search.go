@@ -15,6 +15,14 @@ type Searcher interface {
 
 // A Query says what to search for and how much to report. The less it reports, the less can conflict.
 // Unless it says otherwise, it leaves out hidden, ignored and binary files, and links.
+//
+// On the socket the call is "search", and each argument is NAME=VALUE, or a switch's NAME alone. A field's name there
+// is in lower case with underscores, as in max_depth. The lists are sent as repeated pattern=, glob= and where=
+// arguments.
+//
+// The result is pairs of fields. "file COUNT SIZE TIME", "directory", "link" and "undecided" are each followed by a
+// path. "match NUMBER OFFSET" and "context NUMBER OFFSET" are followed by a line of the last file, with its newline.
+// Numbers that are zero are left off the end.
 type Query struct {
 	// Path is the directory to search. The root is "".
 	Path string

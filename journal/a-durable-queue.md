@@ -62,7 +62,7 @@ It now leaves the first open, so it hears that one's refusal too.
 ## Measured
 
 Ten processes and the client shared 4 cores of a machine whose load average was 100 to 160 on 32 cores, so wall times are pessimistic and ratios are noisy.
-`internal/check/queueload` made these figures, and later, on idle cores, those in [the manual](../docs/campaigns.md#speed).
+`internal/check/queueload` made these figures, and later, on idle cores, those [below](#on-idle-cores).
 
 | what | result |
 | --- | --- |
@@ -84,3 +84,15 @@ The first chaos trial reported that nothing committed behind a delayed leader. I
 
 - Batches of an addition that failed halfway stay until that campaign is added to or removed.
 - Parsing is on one thread.
+
+## On idle cores
+
+These are from a local cluster of ten processes and its client on 8 cores, with `go run ./internal/check/queueload accept` and `drain`.
+
+| what | measured |
+| --- | --- |
+| accepting a million runs | 11.8 s. Another tenant's commit p99 was 23 ms meanwhile, and 39 ms while they drained |
+| `status` and `cancel` at that size | 9 ms and 0.31 s. The receipts of the cancelled runs took 56 s more |
+| the rate of a campaign, over that of the same runs sent directly | 0.98 to 1.11 for inline agents, at about 12,000 a second. 1.06 to 1.36 for a short command, at about 1,700 |
+
+A campaign takes about 0.3 s to get up to speed.

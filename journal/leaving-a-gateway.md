@@ -41,3 +41,8 @@ under way there, and the runs that moved in counted against that. They now bring
 
 On one busy machine with two gateways, a call that starts at a paused one is answered by the other in 0.63 to 0.64 s from the command line, and in 0.76 to 0.78 s from Python.
 Under `chaos --only pause:gateway --pace 0.3`, the smallest runs had a p99 of 359 and 428 ms, on seeds 1 and 2.
+
+## As built
+
+The client moves to another gateway when one fails, and in under a second when one is paused or cut off. It leaves a slow gateway only for
+one that answers much sooner, so a slow network or an election moves nothing. An import that is under way would have to start again, so it stays until its gateway has been silent for 3 s or cut off for about 7 s.

@@ -90,3 +90,12 @@ The run that holds a snapshot had never started its [budget of slack](deferred-c
 | `branch snapshot` | 58 (68) | 35 (42) | 33 (38) |
 
 Each snapshot is stored whole. A run that takes one of a large branch at every turn pays for all of it each time.
+
+## The time of a snapshot
+
+For a branch that has written ten files of 4 kB, a snapshot takes 4 ms on the socket, 20 ms from Python outside the run, and 33 ms with `branch snapshot`.
+Those are medians on a local cluster with 8 cores and 500,000 files. An empty workspace is no faster.
+
+## What a move leaves out
+
+Past the limit, a move leaves out first ignored files, `/tmp` and `~/.cache`, then the rest of `$HOME`, and `.git` last.

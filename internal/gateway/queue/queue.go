@@ -1,11 +1,3 @@
-// Package queue keeps runs in the stores until their turn comes.
-//
-// It adds no replicated mechanism. Runs are stored in batches, as context values that nobody else can read, by ordinary
-// commits. One gateway schedules each tenant's queue, and sends its runs to workers as a client would. If that gateway
-// is lost, another reads the batches and goes on. It may send a run again, and the run's id then keeps it from starting
-// twice. Two schedulers for one tenant are safe as well: each write depends on the one before, so the staler one fails.
-//
-// Package schedule makes the decisions. This one does the reading, writing and waiting.
 package queue
 
 import (
