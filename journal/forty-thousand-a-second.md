@@ -94,3 +94,5 @@ That first read remains: 10 GB from three stores, which took 25 s. Only reading 
 
 **We then cut off the leader's zone,** though the cluster was overloaded. A new leader was elected, and no second was without commits. But its deciding thread stayed full for the 45 s that we watched,
 at 100,000 to 290,000 calls a second, and it landed about 10,000 runs a second.
+
+**The fourth question** is the third again, with the hot file and the new leader mended, and 8 cores for each worker machine. One run of eight minutes serves, with the cut in its second half.
