@@ -76,6 +76,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | **Shares** | |
 | [a-queue-for-each-resource](a-queue-for-each-resource.md) | What does a worker need to keep shares, finish runs in order, and not run out of memory? |
 | [who-falls-short](who-falls-short.md) | Which modelled mixes miss their shares, and what did changing the leader's rules gain? |
+| [sandboxes-by-yield](sandboxes-by-yield.md) | Who may start beyond `--slots`, so that runs which sleep get their shares? |
 | [shares-across-workers](shares-across-workers.md) | How does a tenant with a few runs get its share of many workers? |
 | [one-measure-of-lag](one-measure-of-lag.md) | Can one mechanism keep the shares? |
 | [admission](admission.md) | Where is a flood held back? *Mostly superseded by one-measure-of-lag* |

@@ -1,5 +1,7 @@
 # Short shares on idle cores
 
+*The part on sleepers is superseded by [sandboxes-by-yield](sandboxes-by-yield.md).*
+
 Two loads miss the promise of shares while the cores have room. Both were traced, and neither was fixed. The judge and admission are unchanged.
 
 ## The audit's sleepers
