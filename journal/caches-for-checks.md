@@ -50,3 +50,7 @@ agent would end the reuse of sandboxes. So the files that stay are hard-linked i
 - For the same reason, a part is linked again, or left out, if its names changed within 250 ms.
 - Under `relatime` the kernel notes one read a day, so the standard library would look older than any new file. Each measurement now has the kernel note the next read.
 - An old folder can grow without bound under a live run. The run is killed at four times the limit, or when the disk is nearly full.
+
+## The order of a trim
+
+A full cache is trimmed to three quarters. The trim first drops what has not been used for a day. Then the tools that hold the most lose what they used longest ago.

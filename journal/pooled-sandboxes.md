@@ -63,3 +63,34 @@ The same start is what keeps `run -- true` over 20 ms from the command line. Thr
 - Planted bugs: allowing every system call, sharing the IPC namespace and keeping a used network each fail a test.
 
 The tests of the sandbox, the mount and the cgroups also pass on Debian's Linux 6.1 with cgroup v2, under QEMU. The `go build` case was skipped there, and arm64 was never run.
+
+## What a sandbox holds
+
+| | |
+| --- | --- |
+| process ids | one for its init, which `ps` shows as `branchyard-launcher` or `branchyard-init`, one for a thread of the kernel's once it uses `/tmp` or `$HOME`, and one for each of the program's threads |
+| open files | 9 of the worker's, or 6 while it is idle. A worker lowers `--slots` to about an eleventh of its limit on open files, and logs that |
+| reuse | a sandbox serves one tenant, one command after another, for up to ten minutes. One is not kept if its network was used, if a program called `sendmsg` or `fallocate` (or the worker cannot tell, as under WSL), if a message queue, semaphore or System V segment is left in it, or if over 4,096 names were looked up in the workspace's top folder. Its scratch space is made again only after a command has changed it |
+| the mount | a sandbox keeps one FUSE file system, whose root is emptied for each command. Committed files that a command has read stay in the kernel's cache for later ones, up to 32,768 files and 1 GiB. Each command's reads are still recorded. `mount` shows `/workspace` twice |
+| scratch space | a loop device, once a program uses `/tmp` or `$HOME`. Looking there for a missing file is no use. Opening any path with `O_PATH` (as `cp` does) or `openat2` counts as one, and so does binding a Unix socket or watching a path. Before Linux 6.5, or without FUSE, every sandbox has a device. It passes to a later sandbox. The kernel logs each mount of a new one, and `mount` shows `/tmp` twice |
+| the pool | a worker keeps up to 256 idle sandboxes, or enough for one and a half times its recent peak, and up to three times with many tenants. That allowance halves in about 17 s |
+| memory | once it has made a sandbox, a worker holds a copy of the binary in memory, about 50 MB |
+| system files | one that is replaced on the machine, such as the linker's cache, may stay as it was in sandboxes for ten minutes |
+
+The kernel keeps a record of every mounted file system in every memory cgroup, so its own memory and the time to make a sandbox grow faster than the number on one machine. 5,800 sandboxes took 1.7 GB for those records. [performance.md](../docs/performance.md#one-run) has the cost of a run.
+
+A program's timers may fire 250 µs late, unless it changes that with `PR_SET_TIMERSLACK`.
+
+## Kernels that were tried
+
+| Linux | cgroups | what ran |
+| --- | --- | --- |
+| 7.3, amd64 | v1 | every test, and every measurement in these pages |
+| Debian's 6.1 and 6.12, amd64, under QEMU | v2 | the tests of sandboxes, cgroups and the mount, as root and as an ordinary user; a cluster under the systemd units, with weights and floods of memory. On 6.1 also the README's commands |
+| Debian's 6.1, amd64, under QEMU | v1 | the tests of sandboxes and cgroups, as root |
+| Debian's 6.1, arm64, under QEMU | v2 | the tests of sandboxes, cgroups and the mount, and the README's commands, as root |
+| Debian's 5.10, amd64, under QEMU | v2 | `doctor` and `run`, which say that it is too old |
+
+The emulated machines were too slow to keep the bound on fair shares under either version of cgroups.
+Where a kernel cannot forget a missing name, every look at one reaches the worker, and every typed change pauses the sandbox.
+The Dockerfile and the manifests' commands ran under Docker with cgroup v2, on the host's network and with a stand-in for the base image.

@@ -27,3 +27,15 @@ Starting fewer of its runs would serve it better, and is not built.
 the sandbox's `/proc` is read-only instead.
 
 **Cgroup v2** was first tested with plain files in place of the kernel's, which hid two faults. [contract-audit](contract-audit.md#on-a-real-cgroup-v2) has them.
+
+## The rules as built
+
+Tenants share a worker's memory by weight, and any may use what the others leave. A run is expected to need what its tenant's runs on that worker hold now, or lately held at their peaks.
+In a burst, each is expected to need at least 256 MiB until it stops growing. A run waits until that fits in 70% of the memory, or 85% for a tenant below its part. A tenant's first run on a worker does not wait.
+While all of a tenant's runs sleep and have stopped growing, the next may be the small one that they wait for. It gets an [extra turn](../docs/tenants.md#shares) if they leave room within 85%. Above 70%, only the newest does.
+If they all wait for messages, the newest starts even beyond 85%, provided that its command line differs from theirs.
+
+Runs can still outgrow the worker, if they start small or each takes a fifth of it, and their tenant has ended no large ones there lately. Memory is short once tenants hold eight times what is still free, under that limit or on the machine. The tenant that holds the most for its weight then loses its largest run: `killed`, reason `memory_limit`. Scratch files in memory and what its branches hold in the worker count; file caches do not. A lone tenant can hold about three quarters of the machine.
+
+The worker looks every 10 ms while memory is nearly short, and the kernel keeps a tenant that is over its share from the last sixteenth.
+A live sandbox's cached file names count as held, since for scratch files they cannot be dropped.

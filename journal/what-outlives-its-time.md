@@ -72,3 +72,9 @@ The check stays, since without it a removal would stop commits until the straggl
 | a kill of queued runs | the worker asks the leader whether the fence is still open |
 | a node's first heartbeat | it must name the incarnation that it displaces |
 | adding or removing a sequencer | it names the membership that it changes |
+
+## How much the leader remembers
+
+The leader remembers the fences of the operator's last 4,096 calls, and turns away any that is older. It remembers its last 65,536 refusals or more.
+It sends a call that may date from an earlier leader's time back to its caller once, which costs a round trip just after an election.
+A worker that returns after it was given up drops its queued runs, and their callers send them again.
