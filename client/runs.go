@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -20,7 +21,7 @@ func (c *Client) Start(ctx context.Context, spec *api.RunSpec) (*api.RunResult, 
 }
 
 func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.RunResult, err error) {
-	if err := prepare(request.Spec); err != nil {
+	if err := c.prepare(ctx, request.Spec); err != nil {
 		return nil, err
 	}
 	r := &retrier{client: c}
@@ -34,7 +35,7 @@ func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.
 
 // RunAttached is like Run, and hands each frame of output to visit exactly once, as it appears.
 func (c *Client) RunAttached(ctx context.Context, spec *api.RunSpec, visit func(*api.OutputFrame)) (*api.RunResult, error) {
-	if err := prepare(spec); err != nil {
+	if err := c.prepare(ctx, spec); err != nil {
 		return nil, err
 	}
 	r, events := &retrier{client: c}, &eventReader{visit: visit}
@@ -75,14 +76,25 @@ func (e *eventReader) read(event *api.RunEvent) error {
 	return nil
 }
 
-func prepare(spec *api.RunSpec) error {
+func (c *Client) prepare(ctx context.Context, spec *api.RunSpec) error {
 	if spec.Id == "" {
 		spec.Id = NewID()
 	}
 	if err := limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return nil
+	return c.checkUnderstood(ctx, spec)
+}
+
+// checkUnderstood keeps a run from a cluster that would ignore a part of it. A gateway of release 0.3 refuses no field
+// that it does not know, but it lacks the calls for images.
+func (c *Client) checkUnderstood(ctx context.Context, spec *api.RunSpec) error {
+	if !upgrade.NeededBy(spec) || c.upgraded.Load() {
+		return nil
+	}
+	_, err := c.Images(ctx)
+	c.upgraded.Store(err == nil)
+	return err
 }
 
 // GetRun returns a run's receipt, or its state if it is live. With wait it returns only a receipt.

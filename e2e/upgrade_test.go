@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 )
 
 // upgradeSteps returns the steps of a rolling upgrade, in the changelog's order. Each restarts one node.
@@ -112,4 +117,21 @@ func TestARollingUpgradeFailsNoRun(t *testing.T) {
 	c.prints(fmt.Sprintln(count), "ls", "large")
 	c.prints(large, "cat", fmt.Sprint("large/", count))
 	c.sh(fmt.Sprintf("(seq 1000 -1 1; echo %d) | cmp - page", count))
+}
+
+func TestAClientSendsNoRunThatAnOlderClusterWouldMisread(t *testing.T) {
+	c, old := upRelease(t, lastRelease, "--sequencers", "1", "--stores", "1", "--workers", "1", "--gateways", "1")
+	options := succeeds(client.FromFolder(c.dir))(t)
+	options.Patience = time.Second
+	caller := succeeds(client.New(options))(t)
+	defer caller.Close()
+	_, err := caller.Run(t.Context(), &api.RunSpec{Command: []string{"touch", "half"}, FromSnapshot: "snap-1-2"})
+	if !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+	c.python(pythonRaises + `
+from branchyard.cluster import Cluster, ClusterError
+cluster = Cluster.from_environment(patience=1)
+raises(ClusterError, cluster.start, "touch half", from_snapshot="snap-1-2")`)
+	old.prints("", "ls")
 }

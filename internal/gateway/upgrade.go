@@ -4,6 +4,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -25,16 +26,9 @@ func (r *roster) checkUpgraded() error {
 	return nil
 }
 
-// needsUpgrade reports whether a worker of release 0.3 would ignore some part of a run.
-func needsUpgrade(spec *api.RunSpec) bool {
-	return spec.FromSnapshot != "" || spec.Resume || spec.AutoApply != nil || spec.Image != "" ||
-		spec.MemoryBytes > 0 || spec.ScratchBytes > 0 || spec.MaxProcesses > 0 ||
-		spec.Apply != nil && (len(spec.RepairCommand) > 0 || len(spec.Apply.Imported) > 0)
-}
-
 // checkUnderstood refuses such a run until the upgrade is complete.
 func (r *roster) checkUnderstood(spec *api.RunSpec) error {
-	if !needsUpgrade(spec) {
+	if !upgrade.NeededBy(spec) {
 		return nil
 	}
 	return r.checkUpgraded()
@@ -42,7 +36,7 @@ func (r *roster) checkUnderstood(spec *api.RunSpec) error {
 
 // tooOldFor names the nodes that a run must not go to. An import's check needs this, since it is never refused.
 func (r *roster) tooOldFor(spec *api.RunSpec) []string {
-	if !needsUpgrade(spec) {
+	if !upgrade.NeededBy(spec) {
 		return nil
 	}
 	return r.older

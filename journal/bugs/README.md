@@ -50,6 +50,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A name that is not UTF-8 broke lists in JSON](json-not-utf8.md) | clients | fixed |
 | [A lost gateway could end `branch exec`](lost-gateway-ends-an-exec.md) | clients | fixed |
 | [An open branch could never commit](branch-never-commits.md) | clients | fixed |
+| [An older cluster ignored a newer client's check](older-cluster-ignores-fields.md) | clients | fixed |
 | [A branch owed a file that it could not read](branch-owes-hidden-gitignore.md) | clients | fixed |
 | [`cat` never ended on a slow link](slow-link.md) | clients | fixed |
 | [Clients gave up in a rolling restart](rolling-restart-gives-up.md) | clients | fixed |

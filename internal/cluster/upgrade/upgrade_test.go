@@ -1,4 +1,4 @@
-package gateway
+package upgrade
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func TestEveryFieldThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
 			continue
 		}
 		spec.ProtoReflect().Set(field, protoreflect.ValueOf(values[field.Kind()]))
-		if !needsUpgrade(spec) {
+		if !NeededBy(spec) {
 			t.Errorf("a run with %s may go to a worker that ignores it", field.Name())
 		}
 	}
