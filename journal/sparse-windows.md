@@ -60,3 +60,4 @@ This is scale 0.05 and skew 0.5 for 16 hours, seed 7302:
 | **if they took half as long** | 195 | 1,175 | 1 | 0.03% |
 
 Of the twelve hours, that brings a park back only to the one that had failed already.
+Some price remains. On the fresh seed 7308, the busiest projects waited 1,489 s where they had waited 1,238, and all runs as long as before.

@@ -12,9 +12,9 @@ We wrote a throwaway event model of the mix that shares no code with the load mo
 | p99 of added wait, s: all runs, and the busiest projects | nothing is delayed | the load model |
 | --- | ---: | ---: |
 | tests in the first turn, scale 1, two hours | 270, 794; on another seed 277, 901 | 279, 898 |
-| scale 0.05, skew 0.5, 16 hours | 182, 1,018 | 195, 1,175 |
+| scale 0.05, skew 0.5, 16 hours | 182, 1,018 | 195, 1,175; on another seed 206, 1,489 |
 
-So the real logic is within the scatter of seeds in the first row, and within a sixth in the second. The wait grows as the square of a run's length, since a longer run meets more changes and has longer turns.
+So the real logic is within the scatter of seeds in the first row, and for all runs within a seventh in the second. The busiest projects there also wait for reservations. The wait grows as the square of a run's length, since a longer run meets more changes and has longer turns.
 An agent of 30 minutes has turns of 64 s. Its tests read five library folders, which change twice in that time, and its own, which changes once. That is nearly four turns at the mean.
 
 ## Delaying commits

@@ -41,9 +41,9 @@ The price is beside a flood that reserves: 10 of 15 mixes of the model of shares
 With readers that think for longer than a window, nothing lands in some windows whatever the order.
 
 **Losers missed the next batch.** They are aborted by the writers' first commits, and the batch started as soon as those had landed. On a real cluster they also heard of it late, since a large attempt was stopped only at its second look.
-It is now stopped at once if it has been without a new key for most of its life.
+It is now stopped at once if it has been without a new key for most of its life. A batch waits for 0.3 s at most: without that bound, one random mix went from 12 s to 34.
 
-The real script gave 62% before, and 97% in each of three trials after. We also corrected it: it counted a run as still to fall due after it had landed, where the promise says "or landing if sooner". Both figures are with that correction.
+The real script gave 62% before, and 89 to 97% in eight trials after, five of them on an overloaded machine. We also corrected it: it counted a run as still to fall due after it had landed, where the promise says "or landing if sooner". Both figures are with that correction.
 
 ## Rules that we tried to do without
 
@@ -72,3 +72,19 @@ This is `tidewater` at scale 0.5 for six minutes, seed 3301:
 
 Every parked commit declares that it will change the root, and each was deleted from the front of that one list. A leader with 14,000 parked spent 6% of its deciding on that.
 With 100,000 in `BenchmarkRelease`, moving the list's shorter side took the CPU for releasing them from 1.5 s to 0.75.
+
+## Results on fresh seeds
+
+[performance.md](../docs/performance.md#agents-that-last-minutes) has those of coding agents. At scale 1, one run of 3.1 million needed the token in 16 hours.
+With `drift`, the backlog by quarter was 334, 384, 385, 386 on one seed and 328, 397, 404, 396 on another. That of the busiest projects still rose on the second: 49, 59, 74, 77.
+
+| p99 of added wait, s | 0.3 | now |
+| --- | ---: | ---: |
+| `tidewater` at 0.2 for eight minutes, seeds 3302 to 3304 | 19.8, 22.0, 21.0 | 19.6, 22.3, 21.6 |
+| its long runs | 326, 482, 268 | 86, 95, 88 |
+| `long-branches` at 0.1 for 20 minutes | 34.0 | 40.5 |
+| its long runs | 1,569, growing | 67 |
+| `hot-files`, `both` and `none` | 0.6, 49.8 | the same |
+
+**Random mixes are 4% worse than 0.3,** by the geometric mean of p99 over `-mixes 200 -seed 83000 -scale 0.03 -duration 3m -drain 20m`. Forty are over a tenth worse and nine better, and every run lands in both.
+A budget of 0.9% gains only one of the four points. We played the twelve worst again without this entry's changes, and all were already over a fifth worse than 0.3. We have not found which earlier change costs them that.
