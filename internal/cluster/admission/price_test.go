@@ -32,3 +32,29 @@ func TestATenantThatHasLittleOfTheClusterMayHaveMostOfOneWorker(t *testing.T) {
 		}
 	}
 }
+
+// The leader has yet to hear of the tenant that wakes.
+func TestATenantThatWakesEverywhereDoesNotStarveABusyOne(t *testing.T) {
+	m := computingModel()
+	m.SetWeight("waker", 3)
+	m.offerAs(Offer{Tenant: "busy", Sandbox: true}, modelCores+1, 0)
+	used, weights := map[string]time.Duration{}, map[string]float64{}
+	pass := func(duration time.Duration) {
+		for range duration / TickInterval {
+			m.SetWorkloads(&pb.Workloads{Tenants: []string{"busy"}, Ratios: []float32{1}})
+			for _, change := range m.ShareCPU(func(tenant string) time.Duration { return used[tenant] }) {
+				weights[change.Tenant] = change.Weight
+			}
+			m.Tick()
+			for tenant, weight := range weights {
+				used[tenant] += time.Duration(float64(modelCores*TickInterval) * weight / (weights["busy"] + weights["waker"]))
+			}
+		}
+	}
+	pass(10 * time.Second)
+	m.offerAs(Offer{Tenant: "waker", Sandbox: true}, modelCores+1, 0)
+	pass(time.Second)
+	if part := used["waker"].Seconds() / modelCores; part > 0.9 {
+		t.Errorf("it took %.2f of the CPU in its first second", part)
+	}
+}
