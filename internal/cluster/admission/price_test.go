@@ -13,10 +13,10 @@ func TestATenantThatHasLittleOfTheClusterMayHaveMostOfOneWorker(t *testing.T) {
 		ratio          float32
 		least, most    float64
 	}{
-		"it has little elsewhere": {modelCores + 1, longestWait, 0.1, 0.7, 1},
-		"it has as much":          {modelCores + 1, longestWait, 1, 0.23, 0.27},
+		"it has little elsewhere": {modelCores, longestWait, 0.1, 0.7, 1},
+		"it has as much":          {modelCores, longestWait, 1, 0.23, 0.27},
 		"it has a backlog":        {100, longestWait, 0.1, 0.23, 0.28},
-		"the leader falls silent": {modelCores + 1, 1, 0.1, 0.25, 0.4},
+		"the leader falls silent": {modelCores, 1, 0.1, 0.25, 0.4},
 	} {
 		m := computingModel()
 		m.SetWeight("flood", 3)
