@@ -7,7 +7,7 @@ With 2 to 4 cores a worker, 98% of its windows were short. The same cause slows 
 
 **Design.** Workers already report each tenant's work in their heartbeats. The leader sums it over about two seconds, and divides by weight.
 It answers with each tenant's ratio to a mean of those sums, in which each counts by its work. A worker multiplies a tenant's work by the square of that ratio before it adds it to the tenant's tag.
-A tenant with a backlog at that worker pays in full, and so does everyone while the leader is silent.
+A tenant with a backlog at that worker, or with more threads than its cores, pays in full, and so does everyone while the leader is silent.
 
 | option | verdict |
 | --- | --- |
@@ -49,23 +49,40 @@ The largest sum in a crowd is some light tenant's burst. Everyone else then look
   But the crowd had 13 to 30% of its windows short, by the burst allowed, against 15%. On one real worker of three busy cores, `tidewater` with a flood had 61 of 301 short, against 3 and 9. So sleepers are still paced.
 - **No gain,** on 80 mixes of `-mix apart` where 29 were short: a priority of 32, a queue for CPU of 1.5 s, a discount of 0.7, and reads before commits. Each left 29 to 31.
 
+## A tenant that wakes
+
+At first only a backlog paid in full. Runs that woke together then paid little until the leader's sum had grown, and a busy tenant got 76 to 80% of its share. Each figure is one trial on three real cores.
+
+| cure | the busy tenant's share, beside a weight of 3 and of 10 | verdict |
+| --- | --- | --- |
+| A rise in the sum counts at once | 83%, 70% | Lost, and not committed |
+| Divide the ratio by the same ratio on this worker | 97%, 99% | Lost: it delays a run's first half second, and the model's wide commit fell to 55% |
+| More threads than cores pay in full | 94%, 91% | Kept |
+
 ## Results
 
-These are `-from 573001`, which was not used for tuning. The leader's rules for reservations differ slightly between the columns.
+These are `-from 573001`, which was used only to choose among the cures for a tenant that wakes. The leader's rules for reservations differ slightly between the columns.
 
 | | before | now |
 | --- | ---: | ---: |
-| 12 of `builds`: windows short, and the worst | 21.3%, 42% | 2.0%, 67% |
-| 9 of `crowd` | 3.3%, 61% | 4.8%, 44% |
-| 200 mixes of floods: short for a tenant that never floods, and for anyone | 27, 98 | 26, 102 |
+| 12 of `builds`: windows short, and the worst | 21.3%, 42% | 1.5%, 71% |
+| 9 of `crowd` | 3.3%, 61% | 4.3%, 59% |
+| 200 mixes of floods: short for a tenant that never floods, and for anyone | 27, 98 | 28, 105 |
 | their goodput | 58.5% | 59.8% |
 
-**So the gain on small clusters did not hold on fresh seeds, and the aims of 10, 60 and 66% are missed.** In 36 of those mixes a flood reserves what others write, and in 28 one rewrites a single file.
-Sandboxes are full in 26. Many of the rest are a flood at 91 to 94% of its CPU, which is then owed commits too. The prototype that set the aims has 18 of the 80 `apart` mixes short,
+**So the gain on small clusters did not hold on fresh seeds, and the aims of 10, 60 and 66% are missed.** In 35 of those mixes a flood reserves what others write, and in 24 one rewrites a single file.
+Sandboxes are full in 29. Many of the rest are a flood at 91 to 94% of its CPU, which is then owed commits too. The prototype that set the aims has 18 of the 80 `apart` mixes short,
 though it serves each tenant's runs in order and gives the stores separate queues for reads and commits.
 
 Prices and extra sandboxes add two rules, and refunds were one. There are three more named constants than before. The aims of 15 and 50 are missed.
 A light tenant's wide run now pays little for its CPU, but its commit still pays in full at one worker's gate. That was not measured by itself.
+
+## Forty tenants on real processes
+
+Four workers shared eight quiet cores. The quiet runs of `noisy-tenant --rate 500 --duration 25s` were dealt to 39 tenants, and the last flooded tenfold, in each of the nine variants that touch no other's files.
+There were 47 trials, each with its own seed. In 24 the leader and a worker were killed at 14 s. **None of the 39 had a short window, and their worst was 88%.**
+The flood itself fell short in 14 trials, all of `failures`, `sandboxes` or `conflicts`. The trials span this work, and precede the cure for a tenant that wakes.
+Four trials of the code before it passed too, so [the earlier misses](who-falls-short.md#results) probably came from an overloaded machine and a third of the rate.
 
 ## A batch sent at once
 
