@@ -56,7 +56,7 @@ At first only a backlog paid in full. Runs that woke together then paid little u
 | cure | the busy tenant's share, beside a weight of 3 and of 10 | verdict |
 | --- | --- | --- |
 | A rise in the sum counts at once | 83%, 70% | Lost, and not committed |
-| Divide the ratio by the same ratio on this worker | 97%, 99% | Lost: it delays a run's first half second, and the model's wide commit fell to 55% |
+| Divide the ratio by the same ratio on this worker (668148b8) | 97%, 99% | Lost: it delays a run's first half second, and the model's wide commit fell to 55% |
 | More threads than cores pay in full | 94%, 91% | Kept |
 
 ## Results
