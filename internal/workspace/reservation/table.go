@@ -74,8 +74,7 @@ type lock struct {
 type Table struct {
 	policy   Policy
 	locks    lockMap
-	ready    []*Owner // last to go first, when sorted
-	sorted   bool
+	ready    readyQueue
 	batches  []*batch
 	now      time.Duration
 	tickets  uint64

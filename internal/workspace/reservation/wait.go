@@ -182,38 +182,6 @@ func (t *Table) Withdraw(o *Owner) {
 	o.intents, o.ticket, o.ahead = nil, 0, false
 }
 
-// Ready returns an owner whose obstacle has gone, or nil. Commits come first, and then the oldest.
-func (t *Table) Ready() *Owner {
-	if !t.sorted {
-		t.ready = slices.DeleteFunc(t.ready, func(o *Owner) bool { return o.wait == nil })
-		slices.SortFunc(t.ready, func(a, b *Owner) int {
-			return cmp.Or(cmp.Compare(a.wait.precedence(), b.wait.precedence()), cmp.Compare(b.Serial, a.Serial))
-		})
-		t.sorted = true
-	}
-	for len(t.ready) > 0 {
-		last := len(t.ready) - 1
-		o := t.ready[last]
-		t.ready[last], t.ready = nil, t.ready[:last]
-		if o.wait != nil && o.wait.ready {
-			o.wait.ready = false
-			return o
-		}
-	}
-	return nil
-}
-
-// precedence puts a batch that has started before other starts, or a line of older writers would keep it waiting.
-func (w *wait) precedence() int {
-	switch {
-	case w.purpose != Start || w.goesFirst:
-		return int(w.purpose)
-	case w.admitted:
-		return -1
-	}
-	return -2
-}
-
 // Waits reports whether the owner is in line. A nil owner is not.
 func (o *Owner) Waits() bool { return o != nil && o.wait != nil }
 
@@ -403,7 +371,7 @@ func (t *Table) Wake(o *Owner) {
 func (t *Table) wake(o *Owner) {
 	t.detach(o)
 	o.wait.ready = true
-	t.ready, t.sorted = append(t.ready, o), false
+	t.ready.add(o)
 }
 
 func (t *Table) wakeDependents(o *Owner) {
