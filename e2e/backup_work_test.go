@@ -107,3 +107,27 @@ func TestAQueuedRunStaysInItsFamilyAcrossARestore(t *testing.T) {
 	counts(t, c.campaign("wait", "long"), 0, 0, 0, 2, 0)
 	c.prints("2\n", "counter", "get", "n")
 }
+
+func TestARestoredRunIsInItsFamilyWithoutAnotherSnapshot(t *testing.T) {
+	c := up(t)
+	c.ok("tenant", "set", "default", "--secret", "CLUSTER=original")
+	const script = `branchyard counter add n 1; [ "$CLUSTER" != original ] || branchyard snapshot
+		branchyard message receive $BRANCHYARD_RUN --wait 10m`
+	c.ok("campaign", "start", "long", campaignFile(t, shellLine("loses", script)))
+	c.ok("run", "--queue", "--id", "wins", "--", "sh", "-c", script)
+	snapshots := map[string]string{}
+	for _, id := range []string{"loses", "wins"} {
+		c.awaitOutput(id, "snap-")
+		snapshots[id] = strings.TrimSpace(c.ok("logs", id))
+	}
+
+	c, _ = c.restored()
+	c.ok("tenant", "resume", "default")
+	c.sh("true", "--from", snapshots["loses"])
+	c.ok("message", "send", "loses", "go")
+	c.ok("message", "send", "wins", "go")
+	c.endsFor(api.ReasonAlreadyDone, c.receipt("loses"))
+	c.endsFor("", c.receipt("wins"))
+	c.exits(1, "run", "--from", snapshots["wins"], "--", "true")
+	c.prints("2\n", "counter", "get", "n")
+}

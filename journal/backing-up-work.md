@@ -40,7 +40,9 @@ Snapshots have no index. Walking the history for them would take as long as `ver
 A family that has landed is skipped after one lookup. That is most of them.
 
 A queued run that was live starts again from nothing in the new cluster, while its snapshots are there too. In the first version both could land, since a family's name was random.
-The name now follows from the id of the run that founds it. So the run rejoins its family with its first snapshot, and a backup can tell that another member has landed.
+The name now follows from the id of the run that founds it. So a backup can tell that another member has landed.
+At first the run rejoined its family only with its next snapshot, and one that took none landed a second time. A backup now notes the highest run of each campaign that had started, and the runs up to it are in their families from the start.
+Each pays one lookup and one key. A list of ids would spare those that had not started, but would grow a header that is saved every few seconds.
 
 The gateway is handed the code that moves a branch. Calling a worker would have kept the roles further apart, but a backup would then need a worker with room.
 

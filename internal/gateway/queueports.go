@@ -230,7 +230,7 @@ func (p queuePorts) Run(ctx context.Context, start queue.Start) (*api.Receipt, e
 	if err != nil {
 		return nil, forQueue(err)
 	}
-	e.queued, e.Request.Background = &start, start.Background
+	e.queued, e.Request.Background, e.Request.Restored = &start, start.Background, start.Restored
 	result, err := e.run(ctx)
 	return result.GetReceipt(), forQueue(err)
 }

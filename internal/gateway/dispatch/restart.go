@@ -36,7 +36,10 @@ var digestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Kept returns what a restart needs of a request.
 func Kept(request *pb.Execute) *pb.Execute {
-	return &pb.Execute{Spec: request.Spec, Operator: request.Operator, Reviewed: request.Reviewed, Digest: request.Digest}
+	return &pb.Execute{
+		Spec: request.Spec, Operator: request.Operator, Reviewed: request.Reviewed, Digest: request.Digest,
+		Restored: request.Restored,
+	}
 }
 
 // StandBy waits until the run has ended, or this request could no longer start it again. If it loses its worker

@@ -91,6 +91,7 @@ func (s *Service) noteEnded(ctx context.Context, tenant string, c *schedule.Camp
 			case f.Receipt != nil && f.Head <= version:
 				c.Ended(run, f.Receipt)
 			default:
+				c.NoteStarted(run)
 				started = append(started, f.ID)
 			}
 		}

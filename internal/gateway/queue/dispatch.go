@@ -144,10 +144,10 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 		spec, err := t.spec(c, f.run)
 		var receipt *api.Receipt
 		if err == nil {
-			receipt, err = t.cluster.Run(
-				ctx,
-				Start{Spec: spec, Background: !isSingles(c.place.Campaign), Resent: resent, Allowed: allowed},
-			)
+			receipt, err = t.cluster.Run(ctx, Start{
+				Spec: spec, Background: !isSingles(c.place.Campaign), Resent: resent, Restored: f.run.Restored,
+				Allowed: allowed,
+			})
 		}
 		refused, isRefusal := errors.AsType[Refused](err)
 		switch code := connect.CodeOf(err); {

@@ -61,6 +61,8 @@ type Start struct {
 	Spec *api.RunSpec
 	// Background is set for a campaign's run, and Resent for one that may be live already.
 	Background, Resent bool
+	// Restored is as in schedule.Run.
+	Restored bool
 	// Allowed is asked just before a worker is given the run. If it says no, the run is refused.
 	Allowed func() bool
 }

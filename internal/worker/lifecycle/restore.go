@@ -8,6 +8,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -48,6 +49,9 @@ func (r *Run) noteOrigin(accepted *pb.Start) {
 	}
 	for _, snapshot := range [...]string{r.spec.FromSnapshot, accepted.Snapshot, r.origin.once} {
 		r.family.join(familyOf(snapshot))
+	}
+	if r.request.Restored {
+		r.family.join(access.FamilyFoundedBy(r.spec.Id))
 	}
 }
 

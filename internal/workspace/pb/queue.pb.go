@@ -34,8 +34,10 @@ type CampaignHeader struct {
 	// The runs with lower numbers are cancelled, unless they have ended.
 	CancelledBelow uint32 `protobuf:"varint,4,opt,name=cancelled_below,json=cancelledBelow,proto3" json:"cancelled_below,omitempty"`
 	// The fence id of the last pause, resume, cancel or retry, and a log index from while it was under way.
-	ControlId     string `protobuf:"bytes,5,opt,name=control_id,json=controlId,proto3" json:"control_id,omitempty"`
-	ControlIndex  uint64 `protobuf:"varint,6,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
+	ControlId    string `protobuf:"bytes,5,opt,name=control_id,json=controlId,proto3" json:"control_id,omitempty"`
+	ControlIndex uint64 `protobuf:"varint,6,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
+	// The runs with lower numbers may have started in a cluster from whose backup this one was restored.
+	RestoredBelow uint32 `protobuf:"varint,7,opt,name=restored_below,json=restoredBelow,proto3" json:"restored_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *CampaignHeader) GetControlId() string {
 func (x *CampaignHeader) GetControlIndex() uint64 {
 	if x != nil {
 		return x.ControlIndex
+	}
+	return 0
+}
+
+func (x *CampaignHeader) GetRestoredBelow() uint32 {
+	if x != nil {
+		return x.RestoredBelow
 	}
 	return 0
 }
@@ -705,7 +714,7 @@ var File_branchyard_cluster_queue_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xe0\x01\n" +
+	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x87\x02\n" +
 	"\x0eCampaignHeader\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.branchyard.v1.CampaignR\x06status\x12\x18\n" +
 	"\abatches\x18\x02 \x01(\rR\abatches\x12\x16\n" +
@@ -713,7 +722,8 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\x0fcancelled_below\x18\x04 \x01(\rR\x0ecancelledBelow\x12\x1d\n" +
 	"\n" +
 	"control_id\x18\x05 \x01(\tR\tcontrolId\x12#\n" +
-	"\rcontrol_index\x18\x06 \x01(\x04R\fcontrolIndex\"p\n" +
+	"\rcontrol_index\x18\x06 \x01(\x04R\fcontrolIndex\x12%\n" +
+	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\"p\n" +
 	"\n" +
 	"QueueIndex\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12!\n" +

@@ -31,6 +31,7 @@ func (m *CampaignHeader) CloneVT() *CampaignHeader {
 	r.CancelledBelow = m.CancelledBelow
 	r.ControlId = m.ControlId
 	r.ControlIndex = m.ControlIndex
+	r.RestoredBelow = m.RestoredBelow
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Campaign }); ok {
 			r.Status = vtpb.CloneVT()
@@ -389,6 +390,9 @@ func (this *CampaignHeader) EqualVT(that *CampaignHeader) bool {
 		return false
 	}
 	if this.ControlIndex != that.ControlIndex {
+		return false
+	}
+	if this.RestoredBelow != that.RestoredBelow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -909,6 +913,11 @@ func (m *CampaignHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoredBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredBelow))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ControlIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlIndex))
@@ -1755,6 +1764,9 @@ func (m *CampaignHeader) SizeVT() (n int) {
 	if m.ControlIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControlIndex))
 	}
+	if m.RestoredBelow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredBelow))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2270,6 +2282,25 @@ func (m *CampaignHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ControlIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBelow", wireType)
+			}
+			m.RestoredBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredBelow |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4018,6 +4049,25 @@ func (m *CampaignHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ControlIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBelow", wireType)
+			}
+			m.RestoredBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredBelow |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -49,7 +49,9 @@ type Execute struct {
 	// Between gateways: the incarnation of one that keeps the request too. Zero if none does.
 	AlsoKeptBy uint64 `protobuf:"fixed64,91,opt,name=also_kept_by,json=alsoKeptBy,proto3" json:"also_kept_by,omitempty"`
 	// The run is an open branch that leaves lost_worker.
-	Move          *Move `protobuf:"bytes,130,opt,name=move,proto3" json:"move,omitempty"`
+	Move *Move `protobuf:"bytes,130,opt,name=move,proto3" json:"move,omitempty"`
+	// The run may have taken snapshots before a backup was restored, so it is in their family from its start.
+	Restored      bool `protobuf:"varint,131,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *Execute) GetMove() *Move {
 		return x.Move
 	}
 	return nil
+}
+
+func (x *Execute) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type Executed struct {
@@ -1085,7 +1094,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x94\x03\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xb1\x03\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -1102,7 +1111,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"background\x12 \n" +
 	"\falso_kept_by\x18[ \x01(\x06R\n" +
 	"alsoKeptBy\x12-\n" +
-	"\x04move\x18\x82\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\"\xaf\x02\n" +
+	"\x04move\x18\x82\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\x12\x1b\n" +
+	"\brestored\x18\x83\x01 \x01(\bR\brestored\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +

@@ -56,6 +56,8 @@ type Run struct {
 	Number int32
 	// Batch holds its spec, at Offset.
 	Batch, Offset int
+	// Restored says that it may have started before, in a cluster that was backed up.
+	Restored bool
 }
 
 // A Campaign is not safe for concurrent use.
@@ -148,6 +150,11 @@ func (c *Campaign) offer(number int32) {
 	}
 }
 
+// NoteStarted tells a backup's copy of the campaign that a run had started. It and all before it become Restored.
+func (c *Campaign) NoteStarted(run Run) {
+	c.header.RestoredBelow = max(c.header.RestoredBelow, uint32(run.Number)+1)
+}
+
 func (c *Campaign) isCancelled(number int32) bool { return uint32(number) < c.header.CancelledBelow }
 
 // retrySuffix and a count follow the id of a run's first try, in those of the others.
@@ -169,6 +176,7 @@ func (c *Campaign) run(number int32) Run {
 	at := sort.Search(len(c.batches), func(i int) bool { return c.batches[i].first > number }) - 1
 	e := &c.entries[number]
 	run := Run{ID: e.id, Number: number, Batch: at, Offset: int(number - c.batches[at].first)}
+	run.Restored = uint32(number) < c.header.RestoredBelow
 	if e.retries > 0 {
 		run.ID += retrySuffix + strconv.Itoa(int(e.retries))
 	}
