@@ -38,6 +38,10 @@ Readers of 150 files come among writers of one. Cells are short windows of 1,101
 That made a line of half an hour. Over 80 random mixes, sixth attempts fell from 22 to 7 and the time to drain by a tenth, and 23 had a short share where 22 had.
 The price is beside a flood that reserves: 10 of 15 mixes of the model of shares were short where 9 had been, and the p99 of held commits rose from 1.3 s to 2.0. A holder that used `--reserve` is treated as before.
 
+**Removing them left a hole.** A hung holder whose tenant landed 5 commits a second still had all of another's parked after a minute, where it had yielded in 1.8 s. Lag grew so slowly that the parked runs became too old to count.
+Their age is now ignored if their tenant has stopped landing and the holder's is ahead, and it yields in 7.8 s. Applying that to sixth attempts killed three runs of `TestNoLastAttemptIsKilledWhenAllTenantsWaitAlike`, so it only aborts.
+A hung sixth attempt is a known issue, as is a hung holder beside which nothing lands. That one used to yield in 10 s.
+
 With readers that think for longer than a window, nothing lands in some windows whatever the order.
 
 **Losers missed the next batch.** They are aborted by the writers' first commits, and the batch started as soon as those had landed. On a real cluster they also heard of it late, since a large attempt was stopped only at its second look.

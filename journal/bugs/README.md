@@ -145,7 +145,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A tenant's only run was refused](lone-run-refused.md) | load | fixed |
 | [Long runs were killed for a flood](long-runs-killed-beside-flood.md) | load | fixed |
 | [A run that was stopped in a typed call held the whole lockfile](stopped-edit-holds-the-lockfile.md) | load | fixed |
-| [A jam with idle workers starved long readers](jam-with-idle-workers.md) | load | fixed |
+| [A jam with idle workers starved long readers](jam-with-idle-workers.md) | load | open |
 | [A pause killed a holder that could be aborted](pause-kills-abortable-holder.md) | load | fixed |
 | [A run with 110 reads did not reserve](hundred-reads-hold-nothing.md) | load | fixed |
 | [The read quota is counted for each attempt](read-quota-per-attempt.md) | load | fixed |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -49,6 +50,12 @@ func checkReceipts(history *History, verdict *Verdict) {
 			verdict.Add(KindAborts, r.ID, "it was %s after %d aborts for conflicts", r.Outcome, r.ConflictAborts)
 		}
 	}
+}
+
+// LostSixthAttempt reports whether a run lost a race in the attempt that cannot. The leader counts no abort there, and
+// an apply that no longer fits has the same reason, so only the detail tells. The run must have been allowed six.
+func LostSixthAttempt(receipt *api.Receipt) bool {
+	return receipt.ConflictAborts >= maxConflictAborts && strings.HasPrefix(receipt.Detail, "Its last attempt lost")
 }
 
 // explainedInterruptions allows a run one for each loss of workers, and one for each second of an outage.

@@ -49,6 +49,11 @@ func (s story) restart(losses uint32) {
 	s["b"].Receipt.Attempts, s["b"].Receipt.LostWorker, s["b"].Receipt.LostWorkers = 2, "worker-1", losses
 }
 
+func (s story) loseSixthAttempt() {
+	receipt := s["b"].Receipt
+	receipt.Attempts, receipt.ConflictAborts, receipt.Detail = 6, 5, `Its last attempt lost "x" to run a.`
+}
+
 func soundStory() story {
 	s, add := story{}, step{Op: "add", Key: "hot/0", N: 1}
 	s.run("first", 1, &job{Steps: []step{{Op: "write", Key: "hot/0", Text: "5"}}}, committed(1))
@@ -282,6 +287,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"store kills a run":     {"3 lost run", func(s story) { s["fault"].Nodes = []string{"store-1"} }},
 		"gave up":               {"3 ending", func(s story) { s["lost"].Receipt.Reason = api.ReasonConflict }},
 		"starved tenant":        {"4 share", func(s story) { s.flood(3) }},
+		"uncounted abort":       {"5 five aborts", story.loseSixthAttempt},
 		"sixth abort":           {"5 five aborts", func(s story) { s["b"].Receipt.ConflictAborts = 6 }},
 		"refusal with no time":  {"6 refusal", func(s story) { s["refused"].RetryAfter = 0 }},
 		"refused within share":  {"6 refusal", func(s story) { s["refused"].Job.Label = "transfer" }},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	benchchecker "github.com/branchyard/branchyard/internal/bench/checker"
 )
 
 // endings are the reasons for which a job of each label may fail to commit. Replay judges "exit".
@@ -82,6 +83,9 @@ func (c *checker) checkEnding(r *run) {
 	}
 	if receipt.ConflictAborts > 5 || int(receipt.Attempts) > attempts || receipt.Repairs == 0 && len(r.executions()) > attempts {
 		c.fail("5 five aborts", "%s started %d times: %v", r.id, len(r.executions()), receipt)
+	}
+	if benchchecker.LostSixthAttempt(receipt) {
+		c.fail("5 five aborts", "%s lost its sixth attempt: %v", r.id, receipt)
 	}
 	if int(receipt.Attempts) > int(receipt.ConflictAborts)+attempts-5 {
 		c.fail("3 restart", "%s has attempts that neither a conflict nor one lost worker explains: %v", r.id, receipt)

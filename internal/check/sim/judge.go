@@ -125,6 +125,9 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 			if a.receipts[end.Receipt.Id] != nil {
 				s.failf("%s got a second receipt", end.Receipt.Id)
 			}
+			if checker.LostSixthAttempt(end.Receipt) {
+				s.failf("%s lost its sixth attempt: %s", end.Receipt.Id, end.Receipt.Detail)
+			}
 			a.receipts[end.Receipt.Id], a.outputs[end.Receipt.Id] = end.Receipt, end.Output.GetInline()
 			if end.Receipt.Bookkeeping && end.Receipt.Version > 0 {
 				s.queues.writes = append(s.queues.writes, end.Receipt)
