@@ -26,6 +26,21 @@ type contact struct {
 // soon returns a context that ends about one patience from now, or as soon as the gateway is cut off.
 func (c *contact) soon() context.Context { return *c.current.Load() }
 
+// bound returns a context that ends with ctx or with soon. While the gateway is cut off it has ended already,
+// so that no call is sent: a leader that is only stalled would keep them all, and answer them to nobody.
+func (c *contact) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	soon := c.soon()
+	bounded, cancel := context.WithCancel(ctx)
+	if soon.Err() != nil {
+		cancel()
+	}
+	stop := context.AfterFunc(soon, cancel)
+	return bounded, func() {
+		stop()
+		cancel()
+	}
+}
+
 func keepContact(ctx context.Context, leader *leaderclient.Link) *contact {
 	c := &contact{}
 	connected, cutOff := context.WithCancel(ctx)

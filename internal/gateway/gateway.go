@@ -135,9 +135,8 @@ func placed(config *pb.Config) bool {
 
 // ask calls the leader, for a bounded time.
 func (g *gateway) ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	bounded, cancel := context.WithCancel(ctx)
+	bounded, cancel := g.contact.bound(ctx)
 	defer cancel()
-	defer context.AfterFunc(g.contact.soon(), cancel)()
 	response, err := g.link.Call(bounded, request)
 	switch {
 	case err != nil:
