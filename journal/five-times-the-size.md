@@ -1,7 +1,7 @@
 # One, five and ten times the size
 
 **The question.** The model and the deciding thread's benchmark both said that the new design would carry `tidewater` at scale 10. This is what separate machines said.
-They had 8 virtual cores each, and differed in speed by a factor of two. Every row is one run, and [the manual](../docs/performance.md#landing-agent-runs) has the last ones in full.
+They had 8 virtual cores each, and differed in speed by a factor of two. Every row is one run, and [the last section](#the-last-trials-in-full) has the last ones in full.
 
 ## Scale 1, on 32 machines
 
@@ -61,7 +61,7 @@ to limit acceptance. After that, ordering would have to be split between threads
 
 ## Again, with a leader that limits what it accepts
 
-One run each, on fresh seeds. [The manual](../docs/performance.md#landing-agent-runs) and [the next section](#the-last-trials-in-full) have them in full.
+One run each, on fresh seeds. [The next section](#the-last-trials-in-full) has them in full.
 
 | | commit | result |
 | --- | --- | --- |
@@ -75,7 +75,32 @@ and those were full. The deciding thread was busy for 0.73 to 0.87 s in each sec
 
 ## The last trials in full
 
-The trials at scales 1 and 5 are in [the manual](../docs/performance.md#landing-agent-runs). Scale 1 had 32 machines.
+[Forty thousand runs a second](forty-thousand-a-second.md) has later ones.
+
+### At scales 1 and 5
+
+    branchyard init --shards 24 --slots 1400 --sequencers … --stores … --gateways … --workers …
+    branchyard bench tidewater --scale 1 --duration 5m --drain 4m --seed 2851
+
+Scale 1 is 40 tenants, 2M files and 4,000 sandboxed runs a second. The faults are the leader, a store and two workers, killed together halfway.
+Scale 5 had `--shards 60 --slots 1600`, `--duration 10m --drain 150s`, and three load machines. Each column is one trial.
+
+| | scale 1 | scale 1 with faults | scale 5 |
+| --- | --- | --- | --- |
+| separate machines | 32 | 32 | 90 |
+| sequencers, stores, gateways, workers | 3, 6, 2, 40 | 3, 6, 2, 40 | 3, 15, 6, 126 |
+| seed | 2851 | 9377 | 4405 |
+| landed a second | 3,966 | 3,957 | 19,711 |
+| of the runs that ought to land | all, the last within 170 s of arrivals stopping | all, within 145 s | 99.8%, but only 63% of long runs. 0.2% were refused |
+| the checker | no violation | no violation | no violation |
+| commit latency, p50 and p99 | 11 ms, 48 ms | 14 ms, 130 ms | 19 ms, 3.0 s |
+| added wait, p50 and p99 | 62 ms, 18 s | 100 ms, 20 s | 408 ms, 25 s |
+| for long runs | 54 s, 97 s | 52 s, 116 s | 156 s, never |
+| for wide runs | 24 s, 98 s | 13 s, 110 s | 21 s, never |
+| the worst tenant's worst window | 89% of its share | 85% | 90% |
+
+The faults restarted 1,154 runs, and killed none. **Scale 5 was past what its cluster carried well,** and its backlog grew in the last four minutes.
+Plain retry was not run on these machines.
 
 ### With a flood
 

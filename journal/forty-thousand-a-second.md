@@ -96,3 +96,27 @@ That first read remains: 10 GB from three stores, which took 25 s. Only reading 
 at 100,000 to 290,000 calls a second, and it landed about 10,000 runs a second.
 
 **The fourth question** is the third again, with the hot file and the new leader mended, and 8 cores for each worker machine. One run of eight minutes serves, with the cut in its second half.
+
+## The second trial with sandboxes
+
+[The manual](../docs/performance.md#landing-agent-runs) has the cluster and the rates, of fa3422f9. [Ten times the commits](ten-times-the-commits.md) has the changes to the leader and the stores that came before it.
+All the changes were tried together, so this trial does not say what each gained.
+
+Of the 285 seconds with commits from second 30 to the cut, 87 had a commit p99 within 100 ms, and 5 an added wait within 100 ms at the median. Three things spoiled the others.
+
+- **The leader's collector.** It allocates 700 MB a second, or 17 KB a run, and collects every 5 s. In those seconds its thread was 70 to 95% busy in place of 45%, and most slow commits fell there. We have not changed that.
+- **The leader's host,** which took up to 3 of its 8 cores from second 50 to 70. The backlog then took half a minute to clear.
+- **A stall of 5.6 s** at second 243. This time no calls were repeated, and the backlog was gone in 45 s.
+
+Live runs rose from 212,000 to 300,000 in those five minutes, so we cannot say that the backlog was level. Added wait has little room even in a good second: a first attempt took 72 to 90 ms besides its commit.
+
+**The zone.** The new leader led 0.9 s after the cut was ordered. The lost workers' runs began to land 14 s after it, and 191,000 restarted runs landed in all. The worst second's commit p99 in the first 30 s was 4.6 s.
+After a minute the rate fell. The leader's thread was then up to 95% busy, with 180,000 to 300,000 calls a second, stores were copying shards, and workers' memory filled:
+in one zone, workers lost their lease 68 times. We did not separate those causes. When arrivals stopped, 1.2 million runs were live.
+
+**The stall came again, for 45 s,** and this time in a profile. Each waiter that woke had all the ready ones sorted again. That is harmless until a batch of readers ends and frees tens of thousands together.
+They are now in a heap, which gives the same order: the load model's output is unchanged on two mixes. `BenchmarkWakingInTurn`, with 10,000, fell from 1,380 ms to 23.
+
+**The leader then ran out of memory.** A gateway that has heard no leader for 2 s gives each call up at once. But it cancelled the call just after sending it, and tried again,
+up to 250 times a second for the list of changes. The stalled leader kept all those calls. Answering them took it from 9 GB to 32, and its machine hung. With one zone gone, that was the majority.
+Such a gateway now sends nothing. Neither of these two fixes has been tried at this size.
