@@ -120,3 +120,26 @@ They are now in a heap, which gives the same order: the load model's output is u
 **The leader then ran out of memory.** A gateway that has heard no leader for 2 s gives each call up at once. But it cancelled the call just after sending it, and tried again,
 up to 250 times a second for the list of changes. The stalled leader kept all those calls. Answering them took it from 9 GB to 32, and its machine hung. With one zone gone, that was the majority.
 Such a gateway now sends nothing. Neither of these two fixes has been tried at this size.
+
+### The checker's verdict
+
+We removed the workers, restarted the hung sequencer on its own disk with `--force-rejoin`, and ran `bench --check` on the saved history. It replayed 18,365,401 commits and compared 20,352,496 files. **It found violations.**
+
+| of 19,100,978 runs that ought to land | |
+| --- | ---: |
+| landed | 18,365,401 |
+| were refused | 490,770 |
+| reached their time limit | 138,960 |
+| were killed when the drain ended | 78,291 |
+| failed, nearly all at the lockfile | 18,995 |
+| ended `worker_lost` | 8,554 |
+| were killed for fairness | 7 |
+
+- **Three runs landed that the benchmark had recorded as refused.** The three versions without a receipt, the six files and the counter that differ are all theirs. So, we infer, are one context key and two later runs' reads.
+  Each was refused for `live_runs` 43 to 47 s after it was first sent, and landed 5 to 10 s later. That fits a call that ends with an unknown outcome after 30 s: `bench` then sends the id again,
+  and takes a refusal of that new call as final, though an earlier copy may still wait at a worker. The history does not record the earlier answers, so a fault in the cluster is not ruled out. It is open.
+- **19,023 receipts were not expected.** 18,995 runs failed, the first of them 36 s after the cut. Those that we read had found no memory: a worker charges each run 9 MiB for the lockfile, though they share it, and 16% of the lockfile's commits were parked.
+  We do not know what parked them. Other receipts count an interruption that the listed faults do not explain.
+- **926 of 4,122 saturated windows were short,** the worst at 30%, in the overload.
+
+Over the whole trial, commit p99 was 5.0 s, added wait was 1.3 s at the median, and 49% of the long runs landed.
