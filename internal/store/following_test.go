@@ -82,8 +82,11 @@ func TestOtherReadsKeepUnchangedPathsCached(t *testing.T) {
 	for store := range 3 {
 		c.AwaitShards(store, storetest.Shards)
 	}
-	_, err := client.At("tenant", 2).Lookup(c.Context, []string{"kept", "changed", "missing"}, true)
-	ok(t, err)
+	// So does the first reply that lists changes. A hedged read's reply may not, so read until one has.
+	for before := client.At("tenant", 2); before.Cached("kept", true) == nil; {
+		_, err := before.Lookup(c.Context, []string{"kept", "changed", "missing"}, true)
+		ok(t, err)
+	}
 	c.Publish(c.Log.AddFile("changed", []byte("new")))
 	head := client.At("tenant", 3)
 	for head.Cached("kept", false) == nil {
