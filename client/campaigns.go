@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -65,6 +66,7 @@ func (c *Client) Campaigns(ctx context.Context, tenant string) ([]*api.Campaign,
 
 // Start creates the campaign, or adds to it the runs that it does not have: all of those or none.
 // An error about one run gives its position, counted from 1, as a line number. It is always safe to repeat.
+// Other errors are as for Client.Run.
 func (c *Campaign) Start(
 	ctx context.Context,
 	runs iter.Seq[CampaignRun],
@@ -118,7 +120,18 @@ func (c *Campaign) StartFile(
 		LinesGzip: compressed.Bytes(),
 		Parallel:  options.Parallel,
 	}
-	return unary(ctx, c.client, service.StartCampaign, request)
+	var result *api.StartCampaignResult
+	r := &retrier{client: c.client}
+	err = r.do(ctx, func(s service) (err error) {
+		result, err = s.StartCampaign(ctx, request)
+		return err
+	})
+	return result, c.outcome(r, fmt.Sprintf("start %x", sha256.Sum256(request.LinesGzip)), err)
+}
+
+// outcome is the error to report for a call that queues runs.
+func (c *Campaign) outcome(r *retrier, call string, err error) error {
+	return r.outcomeOf(call+"\n"+c.Tenant+"/"+c.Name, UnknownOutcomeError{Campaign: c.Name}, err) // no run's id has a line feed
 }
 
 // Status counts the campaign's runs. The error is ErrNotFound if there is no such campaign.
@@ -157,7 +170,9 @@ func (c *Campaign) Cancel(ctx context.Context) (*api.Campaign, error) {
 
 // Retry queues each run that failed or was killed again. Its id is the first one, with ".retry" and a count.
 func (c *Campaign) Retry(ctx context.Context) (*api.Campaign, error) {
-	return c.control(ctx, api.ControlCampaignRequest_ACTION_RETRY)
+	r := &retrier{client: c.client}
+	status, err := tryFenced(ctx, r, service.ControlCampaign, c.request(api.ControlCampaignRequest_ACTION_RETRY))
+	return status, c.outcome(r, "retry", err)
 }
 
 // Remove forgets a campaign that is done, and returns its last status. Its runs keep their receipts.
@@ -166,9 +181,13 @@ func (c *Campaign) Remove(ctx context.Context) (*api.Campaign, error) {
 }
 
 func (c *Campaign) control(ctx context.Context, action api.ControlCampaignRequest_Action) (*api.Campaign, error) {
-	return fenced(ctx, c.client, service.ControlCampaign, func(fence *api.Fence) *api.ControlCampaignRequest {
+	return fenced(ctx, c.client, service.ControlCampaign, c.request(action))
+}
+
+func (c *Campaign) request(action api.ControlCampaignRequest_Action) func(*api.Fence) *api.ControlCampaignRequest {
+	return func(fence *api.Fence) *api.ControlCampaignRequest {
 		return &api.ControlCampaignRequest{
 			Name: c.Name, Tenant: c.Tenant, Action: action, FencePosition: fence.Position, FenceId: fence.Id,
 		}
-	})
+	}
 }

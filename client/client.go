@@ -36,6 +36,9 @@ type Options struct {
 	// QueueIfBusy has a run that the workers have no room for stored in the durable queue, instead of being refused.
 	// Nil means yes, unless NoRetryOnRefusal is set.
 	QueueIfBusy *bool
+	// UnknownOutcomesDir, if set, is where the client notes each unknown outcome. Other clients with the same folder, as
+	// in a later process, then take no refusal of that id as final.
+	UnknownOutcomesDir string
 }
 
 // A Client is safe for concurrent use.
@@ -46,6 +49,7 @@ type Client struct {
 	current    atomic.Int64 // the index of the gateway that calls go to
 	answered   atomic.Bool
 	upgraded   atomic.Bool // a gateway of this version has answered
+	unsettled  unsettled
 }
 
 // New returns a client. It connects when first used.
@@ -62,6 +66,7 @@ func New(options Options) (*Client, error) {
 		}
 	}
 	c := &Client{options: options}
+	c.unsettled.folder, c.unsettled.cluster = options.UnknownOutcomesDir, pki.ClusterOf(options.Token)
 	for _, address := range options.Addresses {
 		c.gateways = append(c.gateways, c.newGateway(address))
 	}

@@ -19,6 +19,7 @@ var (
 )
 
 // A RefusedError says that the cluster has accepted no run with a request's id, and when to try again.
+// A client that has reported an unknown outcome for an id never returns one for that id.
 type RefusedError struct {
 	Quota      string
 	RetryAfter time.Duration
@@ -29,14 +30,30 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("refused by the quota %q: %s; try again in %v", e.Quota, e.Detail, e.RetryAfter)
 }
 
-// An UnknownOutcomeError says that a run may have been accepted. Asking again with its id is safe.
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[*RefusedError](err)
+	return refused
+}
+
+// An UnknownOutcomeError says that a run may have been accepted, or may yet be. Asking again with its id is safe.
 type UnknownOutcomeError struct {
 	ID    string
 	Cause error
+	// Campaign is set instead of ID, for a call that queues a campaign's runs.
+	Campaign string
+	// Earlier says that this call did nothing, and that the unknown outcome is an earlier one's.
+	Earlier bool
 }
 
 func (e *UnknownOutcomeError) Error() string {
-	return fmt.Sprintf("the outcome of run %s is not known yet: %v", e.ID, e.Cause)
+	subject, reason := "run "+e.ID, ""
+	if e.Campaign != "" {
+		subject = "the call to campaign " + e.Campaign
+	}
+	if e.Earlier {
+		reason = "an earlier request may still be accepted, and this one failed: "
+	}
+	return fmt.Sprintf("the outcome of %s is not known yet: %s%v", subject, reason, e.Cause)
 }
 
 // Is matches what the cause does. The cause is not unwrapped, so that it is never taken for a refusal.

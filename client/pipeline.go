@@ -126,7 +126,7 @@ func (p *Pipeline) carry(l *lane) {
 		var batch *api.RunResults
 		batch, err = stream.Receive()
 		for _, result := range batch.GetResults() {
-			if connect.Code(result.ErrorCode) == connect.CodeUnavailable {
+			if connect.Code(result.ErrorCode) == connect.CodeUnavailable && result.Refusal == nil {
 				l.gateway.health.Failed(time.Now())
 			}
 			if run := l.take(result.Tag); run != nil {

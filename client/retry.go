@@ -76,14 +76,6 @@ func (r *retrier) budget(err error) *failover.Peer {
 	return &r.client.gateways[r.client.current.Load()].health
 }
 
-// outcome is the error to report for a run that was given up on.
-func (r *retrier) outcome(id string, err error) error {
-	if err != nil && r.uncertain {
-		return &UnknownOutcomeError{id, err}
-	}
-	return err
-}
-
 func neverSent(err error) bool {
 	network, isNetwork := errors.AsType[*net.OpError](err)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
@@ -171,20 +163,29 @@ type service = apiconnect.BranchyardClient
 func unary[Request, Response any](ctx context.Context, c *Client,
 	method func(service, context.Context, *Request) (*Response, error), request *Request,
 ) (response *Response, err error) {
-	err = (&retrier{client: c}).do(ctx, func(s service) error {
+	r := &retrier{client: c}
+	err = r.do(ctx, func(s service) error {
 		response, err = method(s, ctx, request)
 		return err
 	})
-	return response, err
+	return response, r.failure(err)
 }
 
 // fenced makes a call that changes something other than through a run. Each try is tied to the position just before it,
 // so one that was given up on cannot take effect after a later one.
 func fenced[Request, Response any](ctx context.Context, c *Client,
 	method func(service, context.Context, *Request) (*Response, error), request func(*api.Fence) *Request,
+) (*Response, error) {
+	r := &retrier{client: c}
+	response, err := tryFenced(ctx, r, method, request)
+	return response, r.failure(err)
+}
+
+func tryFenced[Request, Response any](ctx context.Context, r *retrier,
+	method func(service, context.Context, *Request) (*Response, error), request func(*api.Fence) *Request,
 ) (response *Response, err error) {
 	id := NewID()
-	err = (&retrier{client: c}).do(ctx, func(s service) error {
+	err = r.do(ctx, func(s service) error {
 		head, err := s.GetHead(ctx, &api.Empty{})
 		if err == nil {
 			response, err = method(s, ctx, request(&api.Fence{Position: head.Position, Id: id}))

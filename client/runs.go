@@ -10,7 +10,7 @@ import (
 )
 
 // Run executes a run and returns once it has a receipt, whatever the outcome. It sets spec.Id if that is empty.
-// An error is a *RefusedError, an *UnknownOutcomeError, or else means that nothing was accepted.
+// An error is a *RefusedError, an *UnknownOutcomeError, or else means that this call started nothing.
 func (c *Client) Run(ctx context.Context, spec *api.RunSpec) (*api.RunResult, error) {
 	return c.run(ctx, &api.RunRequest{Spec: spec})
 }
@@ -98,9 +98,13 @@ func (c *Client) checkUnderstood(ctx context.Context, spec *api.RunSpec) error {
 }
 
 // GetRun returns a run's receipt, or its state if it is live. With wait it returns only a receipt.
-// The error is ErrNotFound if no such run has been accepted.
+// The error is ErrNotFound if no such run has been accepted. After an unknown outcome, it still may be.
 func (c *Client) GetRun(ctx context.Context, id string, wait bool) (*api.RunState, error) {
-	return unary(ctx, c, service.GetRun, &api.GetRunRequest{Id: id, Wait: wait})
+	state, err := unary(ctx, c, service.GetRun, &api.GetRunRequest{Id: id, Wait: wait})
+	if err == nil {
+		c.unsettled.remove(id)
+	}
+	return state, err
 }
 
 // Runs lists live, queued and recently ended runs.
@@ -113,6 +117,9 @@ func (c *Client) Kill(ctx context.Context, id string) (*api.Receipt, error) {
 	state, err := fenced(ctx, c, service.Kill, func(fence *api.Fence) *api.KillRequest {
 		return &api.KillRequest{Id: id, Fence: fence}
 	})
+	if state.GetReceipt() != nil {
+		c.unsettled.remove(id)
+	}
 	return state.GetReceipt(), err
 }
 

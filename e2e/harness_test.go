@@ -93,7 +93,7 @@ func takeClusterSlot(t *testing.T) {
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, dir: t.TempDir(), program: program}
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "BRANCHYARD_") })
-	c.env = append(c.env, "BRANCHYARD_DIR="+c.dir, "GORACE=atexit_sleep_ms=0")
+	c.env = append(c.env, "BRANCHYARD_DIR="+c.dir, "XDG_STATE_HOME="+t.TempDir(), "GORACE=atexit_sleep_ms=0")
 	t.Cleanup(func() {
 		c.try("down")
 		logs, _ := filepath.Glob(filepath.Join(c.dir, "logs", "*.log"))

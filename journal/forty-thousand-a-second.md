@@ -137,7 +137,7 @@ We removed the workers, restarted the hung sequencer on its own disk with `--for
 
 - **Three runs landed that the benchmark had recorded as refused.** The three versions without a receipt, the six files and the counter that differ are all theirs. So, we infer, are one context key and two later runs' reads.
   Each was refused for `live_runs` 43 to 47 s after it was first sent, and landed 5 to 10 s later. That fits a call that ends with an unknown outcome after 30 s: `bench` then sends the id again,
-  and takes a refusal of that new call as final, though an earlier copy may still wait at a worker. The history does not record the earlier answers, so a fault in the cluster is not ruled out. It is open.
+  and takes a refusal of that new call as final, though an earlier copy may still wait at a worker. The history does not record the earlier answers, so a fault in the cluster is not ruled out for those three. We have since [reproduced that sequence, and fixed it](bugs/refused-run-lands.md).
 - **19,023 receipts were not expected.** 18,995 runs failed, the first of them 36 s after the cut. Those that we read had found no memory: a worker charges each run 9 MiB for the lockfile, though they share it, and 16% of the lockfile's commits were parked.
   We do not know what parked them. Other receipts count an interruption that the listed faults do not explain.
 - **926 of 4,122 saturated windows were short,** the worst at 30%, in the overload.

@@ -214,6 +214,7 @@ func (o *offering) closedLoop() (records []*checker.Record) {
 }
 
 // send offers a run once. While its outcome is unknown it asks again by the same id, which starts nothing twice.
+// The client reports no refusal of such a run, so it is asked for until it has a receipt.
 func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) {
 	o.outstanding.Add(1)
 	o.offered.Add(1)
@@ -238,7 +239,7 @@ func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) 
 		case o.ctx.Err() != nil:
 			record.Detail = context.Cause(o.ctx).Error()
 		case unknown || errors.Is(err, client.ErrUnavailable):
-			time.AfterFunc(askAgainAfter, func() { o.pipeline.Go(spec, answered) })
+			time.AfterFunc(delayAfter(err), func() { o.pipeline.Go(spec, answered) })
 			return
 		default:
 			o.stop(fmt.Errorf("run %s: %w", spec.Id, err))
@@ -248,6 +249,16 @@ func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) 
 		o.outstanding.Done()
 	}
 	o.pipeline.Go(spec, answered)
+}
+
+// delayAfter is how long to wait before asking again for a run that got no answer.
+func delayAfter(err error) time.Duration {
+	if unknown, is := errors.AsType[*client.UnknownOutcomeError](err); is {
+		if refusal, refused := errors.AsType[*client.RefusedError](unknown.Cause); refused {
+			return max(refusal.RetryAfter, askAgainAfter)
+		}
+	}
+	return askAgainAfter
 }
 
 // watch reports progress, and gives up on receipts that do not come.

@@ -100,7 +100,7 @@ func startCampaign(c Call, campaign *client.Campaign, options client.CampaignOpt
 		file = opened
 	}
 	result, err := campaign.StartFile(c.Context(), file, options)
-	if errors.Is(err, client.ErrInvalid) {
+	if errors.Is(err, client.ErrInvalid) && exitCode(err) != exitUnknown {
 		return exitError{exitUsage, fmt.Errorf("nothing was queued: %w", err)}
 	} else if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // Call is one use of a command that talks to a cluster.
@@ -42,6 +43,9 @@ func connect(queueIfBusy bool) (*client.Client, error) {
 		return nil, err
 	}
 	options.NoRetryOnRefusal, options.QueueIfBusy = true, &queueIfBusy
+	if own, err := identity.Own(); err == nil { // a user with no home has nowhere to keep them
+		options.UnknownOutcomesDir = own + "-unknown"
+	}
 	return client.New(options)
 }
 

@@ -126,7 +126,7 @@ func (b *authenticatedBody) Read(p []byte) (int, error) {
 
 // namingARun lists the calls whose request has the id of a run to start. RunMany's client takes a refused stream for a broken one.
 var namingARun = []string{
-	apiconnect.BranchyardRunProcedure, apiconnect.BranchyardRunAttachedProcedure,
+	apiconnect.BranchyardRunProcedure, apiconnect.BranchyardRunAttachedProcedure, apiconnect.BranchyardQueueRunProcedure,
 	apiconnect.BranchyardImportProcedure, apiconnect.BranchyardSetPolicyProcedure,
 }
 

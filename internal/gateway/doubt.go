@@ -5,6 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -38,6 +41,10 @@ type search struct {
 	done    chan struct{}
 	known   map[string]bool // those that may have been accepted
 	err     error
+
+	// The queue's directory is brought up to date once for all the ids, if any is about to be refused.
+	syncing sync.Once
+	syncErr error
 }
 
 // doubts runs one tenant's searches, one at a time.
@@ -90,6 +97,35 @@ func (d *doubts) run(look func([]string) ([]string, error)) {
 		}
 		close(s.done)
 	}
+}
+
+// refuseUnlessQueued looks for the id in the durable queue, since this gateway may not have heard that it was put there.
+func (e *execution) refuseUnlessQueued(ctx context.Context, refusal error) (*api.RunResult, error) {
+	g, s := e.gateway, e.doubt.search
+	s.syncing.Do(func() {
+		soon, cancel := context.WithTimeout(g.lifetime, readPatience)
+		defer cancel()
+		position, err := g.head(soon)
+		if err == nil {
+			err = g.queue.Sync(soon, position.Head)
+		}
+		s.syncErr = fromQueue(err)
+	})
+	if s.syncErr != nil {
+		return nil, s.syncErr
+	}
+	if _, listed := g.queue.Lookup(e.doubt.tenant, e.doubt.id); !listed {
+		return nil, refusal
+	}
+	switch end, _, err := g.findAnywhere(ctx, e.caller, e.doubt.id); {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return nil, refusal
+	case err != nil:
+		return nil, err
+	case end != nil:
+		return e.resultOfEnd(ctx, end)
+	}
+	return e.awaitQueued(ctx)
 }
 
 // settle returns the refusal if it is true. Otherwise it returns the end of the run that was accepted,

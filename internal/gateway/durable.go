@@ -187,7 +187,7 @@ func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResu
 	case owner != "":
 		return &api.RunResult{Id: spec.Id, Receipt: end.GetReceipt()}, nil
 	}
-	if err = g.checkQueueing(who, tenant, spec); err == nil {
+	if err = cmp.Or(g.checkQueueing(who, tenant, spec), who.refusal); err == nil {
 		_, err = g.askScheduler(ctx, tenant.Name, &pb.QueueCall{Call: &pb.QueueCall_Add{Add: spec}})
 	} else if _, _, lookup := g.findAnywhere(ctx, who, spec.Id); connect.CodeOf(lookup) != connect.CodeNotFound {
 		err = lookup // an id that has been accepted is never refused

@@ -43,6 +43,11 @@ type refused struct{ *api.Refusal }
 
 func (r refused) Error() string { return r.Detail }
 
+// refusedAgain is the refusal of a request that repeats one whose outcome is unknown. That one may yet be accepted.
+type refusedAgain struct{ refused }
+
+func (r refusedAgain) Unwrap() error { return r.refused }
+
 func refusalOf(refusal *pb.Refusal) refused {
 	return refused{&api.Refusal{Quota: refusal.GetQuota(), RetryAfterMs: refusal.GetRetryAfterMs(), Detail: refusal.GetDetail()}}
 }
@@ -54,6 +59,9 @@ func public(err error) *connect.Error {
 	}
 	if refusal, ok := errors.AsType[refused](err); ok {
 		answer := failure(connect.CodeResourceExhausted, "refused by the quota %q: %s", refusal.Quota, refusal.Detail)
+		if _, again := errors.AsType[refusedAgain](err); again {
+			answer = failure(connect.CodeUnavailable, "an earlier try may yet be accepted, and this one was %s", answer.Message())
+		}
 		answer.Meta().Set("Retry-After", strconv.Itoa(int(refusal.RetryAfterMs+999)/1000))
 		if detail, err := connect.NewErrorDetail(refusal.Refusal); err == nil {
 			answer.AddDetail(detail)

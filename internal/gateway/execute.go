@@ -81,7 +81,10 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
-		return &execution{gateway: g, caller: who, overflow: overflow, doubt: g.doubt(tenant.Name, spec.Id, refusal), Run: dispatch.Run{Request: pb.Execute{Spec: named, Detach: request.Detach}}}, nil
+		return &execution{
+			gateway: g, caller: who, overflow: overflow, doubt: g.doubt(tenant.Name, spec.Id, refusal),
+			Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{Spec: named, Detach: request.Detach}},
+		}, nil
 	}
 	spec.Tenant = tenant.Name
 	return &execution{gateway: g, caller: who, overflow: overflow, quotas: quotas, Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{
@@ -99,9 +102,11 @@ func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 	metrics.waiting.Dec()
 
 	label := "detached"
-	switch _, isRefusal := errors.AsType[refused](err); {
+	switch refusal, isRefusal := errors.AsType[refused](err); {
 	case isRefusal && e.CheckRefusal() != nil:
 		label, err = "error", e.CheckRefusal()
+	case isRefusal && e.Resent:
+		label, err = "refused", refusedAgain{refusal}
 	case isRefusal:
 		label = "refused"
 	case err != nil:
@@ -135,7 +140,11 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 	end, err := e.gateway.settle(ctx, e.caller, e.doubt, !e.Request.Detach)
 	switch {
 	case err != nil:
-		return e.queueInstead(ctx, err)
+		result, err := e.queueInstead(ctx, err)
+		if _, isRefusal := errors.AsType[refused](err); isRefusal && e.queued == nil {
+			return e.refuseUnlessQueued(ctx, err)
+		}
+		return result, err
 	case end == nil:
 		return &api.RunResult{Id: spec.Id}, nil
 	}

@@ -3,10 +3,20 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
+
+var errSuperseded = errors.New("came in between")
+
+func superseded(fence *pb.Fence) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("another call about %s %w", fence.GetSubject(), errSuperseded))
+}
 
 // fence returns the fence for a call about a subject. A position that the log has not reached is none of this cluster's.
 func (c *caller) fence(given *api.Fence, subject string) *pb.Fence {

@@ -146,7 +146,7 @@ func (g *gateway) ask(ctx context.Context, request *pb.Request) (*pb.Response, e
 	case response.Status == pb.Response_REFUSED:
 		return nil, refusalOf(response.Refusal)
 	case response.Status == pb.Response_SUPERSEDED:
-		return nil, unavailable("another call about %s came in between", request.Fence.GetSubject())
+		return nil, superseded(request.Fence)
 	}
 	return response, nil
 }

@@ -226,8 +226,9 @@ func TestACallOverItsQuotaIsReadOnlyIfItNamesARun(t *testing.T) {
 	if _, err := g.count(who, apiconnect.BranchyardReadProcedure); public(err).Code() != connect.CodeResourceExhausted {
 		t.Errorf("a read got %v", err)
 	}
-	for range maxExcessCalls {
-		if _, err := g.count(who, apiconnect.BranchyardRunProcedure); err != nil || who.refusal == nil {
+	starts := []string{apiconnect.BranchyardRunProcedure, apiconnect.BranchyardQueueRunProcedure}
+	for i := range maxExcessCalls {
+		if _, err := g.count(who, starts[i%len(starts)]); err != nil || who.refusal == nil {
 			t.Fatalf("a run got %v, with the refusal %v", err, who.refusal)
 		}
 	}

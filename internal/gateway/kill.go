@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -85,7 +87,10 @@ func (g *gateway) killTenant(ctx context.Context, who *caller, fence *pb.Fence, 
 	unsure := g.cancelDurable(ctx, who, fence, name)
 	unsure = cmp.Or(g.killQueued(ctx, fence, "", name), unsure)
 	killed, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_Kill{Kill: &pb.Kill{Tenant: name}}})
-	if err != nil {
+	// A superseded kill may be a late copy, and must end nothing. But the other may have left it nothing to end.
+	if errors.Is(err, errSuperseded) && g.hasNoRuns(ctx, who, name) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for _, live := range killed.Runs {
@@ -95,4 +100,25 @@ func (g *gateway) killTenant(ctx context.Context, who *caller, fence *pb.Fence, 
 		}
 	}
 	return unsure
+}
+
+// hasNoRuns reports whether a tenant surely has none, queued or live. It looks in the order in which runs move.
+func (g *gateway) hasNoRuns(ctx context.Context, who *caller, tenant string) bool {
+	syncing, cancel := context.WithTimeout(ctx, stopPatience)
+	defer cancel()
+	if g.queue.Sync(syncing, who.position.Head) != nil {
+		return false
+	}
+	if slices.Contains(g.queue.Tenants(), tenant) {
+		list := &pb.QueueCall{Call: &pb.QueueCall_List{List: &pb.ListQueued{Runs: 1}}}
+		if stored, err := g.askScheduler(syncing, tenant, list); err != nil || len(stored.Runs) > 0 {
+			return false
+		}
+	}
+	if queued, err := g.askQueues(ctx, stopPatience, &pb.Queued{Tenant: tenant, Limit: 1}); err != nil || len(queued) > 0 {
+		return false
+	}
+	live, err := g.inspect(ctx, who.tenant, &pb.Inspect{Tenant: tenant, Runs: defaultListLimit})
+	isWork := func(run *api.LiveRun) bool { return !isBookkeeping(run.Summary) }
+	return err == nil && len(live.Runs) < defaultListLimit && !slices.ContainsFunc(live.Runs, isWork)
 }

@@ -102,7 +102,11 @@ func (s *runStream) start(ctx context.Context, first streamedRun) {
 
 func resultOfError(tag uint64, id string, err error) *api.RunResult {
 	if refusal, ok := errors.AsType[refused](err); ok {
-		return &api.RunResult{Tag: tag, Id: id, Refusal: refusal.Refusal}
+		result := &api.RunResult{Tag: tag, Id: id, Refusal: refusal.Refusal}
+		if _, again := errors.AsType[refusedAgain](err); again {
+			result.ErrorCode, result.Error = uint32(connect.CodeUnavailable), "an earlier try may yet be accepted"
+		}
+		return result
 	}
 	answer := public(err)
 	return &api.RunResult{Tag: tag, Id: id, ErrorCode: uint32(answer.Code()), Error: answer.Message()}

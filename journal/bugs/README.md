@@ -63,6 +63,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A page of a file's log led to collected history](log-pages-past-the-horizon.md) | clients | fixed |
 | [`log` listed a commit twice under `retain`](log-repeats-commits.md) | clients | fixed |
 | [A long log lost its end](long-output-loses-its-end.md) | clients | fixed |
+| [A run landed after its caller was told that it was refused](refused-run-lands.md) | clients | fixed |
 | [The dashboard advised unsafe rules for dependency files](advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](dashboard-keeps-old-facts.md) | dashboard | fixed |
@@ -132,6 +133,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Waiting for a sandbox used the time limit](sandbox-wait-uses-time-limit.md) | ledger | fixed |
 | [A paused tenant blocked another's reader](paused-tenant-blocks-batch.md) | ledger | fixed |
 | [A refused run could be accepted later](late-copy-after-forgotten-refusal.md) | ledger | fixed |
+| [Kills of one tenant at once failed each other](kills-supersede-each-other.md) | ledger | fixed |
 | [A store that was down counted as having room](dead-store-counts-as-room.md) | ledger | fixed |
 | [Sequencers stalled with a majority up, since a restarted one ignored a candidate](rejoined-voter-drops-pre-votes.md) | ledger | fixed |
 | [The log outgrows a slow replica while another is down](log-outgrows-a-slow-replica.md) | ledger | fixed |

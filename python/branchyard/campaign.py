@@ -108,7 +108,7 @@ def encode_runs(runs: Iterable[CampaignRun]) -> str:
     if isinstance(runs, (str, Mapping)):
         raise TypeError("a campaign needs a list of runs, not one run")
     compressed = io.BytesIO()
-    with gzip.GzipFile(fileobj=compressed, mode="wb", compresslevel=1) as file:
+    with gzip.GzipFile(fileobj=compressed, mode="wb", compresslevel=1, mtime=0) as file:
         for run in runs:
             line = dict(run) if isinstance(run, Mapping) else {"command": run}
             if isinstance(line.get("command"), str):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import hashlib
 import json
 import os
 import secrets
@@ -227,16 +228,29 @@ class Cluster:
     def call(self, method: str, request: dict[str, Any]) -> Any:
         """Make any call of the API that does not stream, in protobuf's JSON. It may be sent more than once."""
         if method != "Run" or not isinstance(request.get("spec"), dict):
-            return self._transport.call(method, request)
+            return self._transport.call(method, request, _queued_by(method, request))
         # With an id chosen before the first try, asking again never starts a second run.
         spec = request["spec"] | {"id": request["spec"].get("id") or secrets.token_hex(12)}
-        return self._transport.call(method, request | {"spec": spec}, subject=f"run {spec['id']}")
+        return self._transport.call(method, request | {"spec": spec}, f"run {spec['id']}", bool(request.get("resent")))
 
     def _start(self, spec: dict[str, Any], queue: bool = False) -> Run:
         if queue:
             spec = spec | {"id": spec["id"] or secrets.token_hex(12)}
-            return Run(self, self._transport.call("QueueRun", spec, subject=f"run {spec['id']}")["id"])
+            return Run(self, self.call("QueueRun", spec)["id"])
         return Run(self, self.call("Run", {"spec": spec, "detach": True})["id"])
+
+
+def _queued_by(method: str, request: dict[str, Any]) -> str:
+    """Name the runs that a call queues, if it does."""
+    campaign = "/".join(str(request[part]) for part in ("tenant", "name") if request.get(part))
+    if method == "QueueRun" and request.get("id"):
+        return f"run {request['id']}"
+    if method == "StartCampaign":
+        digest = hashlib.sha256(json.dumps(request, sort_keys=True).encode()).hexdigest()
+        return f"request {digest[:12]} to campaign {campaign}"
+    if method == "ControlCampaign" and request.get("action") == "ACTION_RETRY":
+        return f"the retry of campaign {campaign}"
+    return ""
 
 
 def _agent(id: str, tenant: str, message: str, env: Mapping[str, str] | None, timeout: float, max_attempts: int,

@@ -48,8 +48,8 @@ class Exchange:
         return self.reply.done() and not _unavailable(self.reply.exception())
 
     def refused(self) -> bool:
-        """Say whether a gateway has answered that nothing was accepted."""
-        return self.reply.done() and isinstance(self.reply.exception(), Refused)
+        """Say whether a gateway has answered that this request was not accepted."""
+        return self.served() and isinstance(self.reply.exception(), ClusterError)
 
     def leave(self) -> None:
         """Hang up. From now on, `sent` does not change."""
@@ -94,12 +94,23 @@ class Transport:
         self._lock = threading.Lock()
         self._probes: dict[int, Exchange] = {}
         self._served_at = [0.0] * len(addresses)  # when the last probe began that was answered
+        # The subjects of the calls that got no answer. Such a call may yet take effect, whatever a later one is told.
+        self._unsettled: set[str] = set()
 
     def call(self, method: str, request: dict[str, Any], subject: str = "", uncertain: bool = False) -> Any:
         """Return the reply. `subject` names what the call changes, and `uncertain` says that it may have already."""
         slow_tries: list[Exchange] = []
         try:
-            return self._try(method, request, subject, uncertain, slow_tries)
+            reply = self._try(method, request, subject, uncertain, slow_tries)
+            self._unsettled.discard(subject)
+            return reply
+        except BaseException as error:
+            if isinstance(error, ClusterError) and not isinstance(error, OutcomeUnknown):
+                if subject in self._unsettled and (isinstance(error, Refused) or _unavailable(error)):
+                    raise _unknown(subject, error) from None
+            elif subject:  # an interrupt too leaves its request behind
+                self._unsettled.add(subject)
+            raise
         finally:
             for exchange in slow_tries:
                 exchange.leave()
@@ -108,6 +119,13 @@ class Transport:
              slow_tries: list[Exchange]) -> Any:
         def may_have_landed() -> bool:
             return uncertain or not all(earlier.refused() for earlier in slow_tries)
+
+        def final(failure: ClusterError) -> ClusterError:
+            if may_have_landed() and subject:
+                return _unknown(subject, failure)
+            if may_have_landed() and isinstance(failure, Refused):
+                return ClusterError("unavailable", f"one try got no answer and may yet take effect, then: {failure}")
+            return failure
 
         deadline, silence = time.monotonic() + self._patience, SILENCE_SECONDS
         while True:
@@ -118,13 +136,13 @@ class Transport:
             try:
                 return self._await(current, exchange, silence, slow_tries)
             except ssl.SSLCertVerificationError as error:
-                raise ClusterError("unauthenticated", f"{host}:{port} cannot be trusted: {error}") from error
+                raise final(ClusterError("unauthenticated", f"{host}:{port} cannot be trusted: {error}")) from error
             except Refused as refusal:
                 failure: ClusterError = refusal
                 delay = refusal.retry_after * random.uniform(1, 1.25)
             except Exception as error:
                 if not _unavailable(error):
-                    raise
+                    raise final(error) if isinstance(error, ClusterError) else error
                 unsigned = isinstance(error, ssl.SSLError) and error.reason == "TLSV1_ALERT_INTERNAL_ERROR"
                 cause = "it cannot reach a sequencer, or has been removed" if unsigned else error
                 failure = ClusterError("unavailable", f"gateway {host}:{port}: {cause}")
@@ -139,9 +157,7 @@ class Transport:
                     deadline = time.monotonic() + self._patience
                     continue
             if time.monotonic() + delay > deadline:
-                if may_have_landed() and subject:
-                    raise OutcomeUnknown(f"the outcome of {subject} is not known: {failure}")
-                raise failure
+                raise final(failure)
             time.sleep(delay)
 
     def _begin(self, gateway: int, method: str, request: dict[str, Any],
@@ -226,9 +242,13 @@ def _read(response: http.client.HTTPResponse) -> Any:
     reply = json.loads(content)
     if response.status == 200:
         return reply
-    if reply.get("code") == "resource_exhausted" and "Retry-After" in response.headers:
+    if reply.get("code") in ("resource_exhausted", "unavailable") and "Retry-After" in response.headers:
         raise Refused(reply.get("message", ""), float(response.headers["Retry-After"]))
     raise ClusterError(reply.get("code", "unknown"), reply.get("message", ""))
+
+
+def _unknown(subject: str, failure: ClusterError) -> OutcomeUnknown:
+    return OutcomeUnknown(f"the outcome of {subject} is not known: {failure}")
 
 
 def _without_unset(message: dict[str, Any]) -> dict[str, Any]:

@@ -270,6 +270,9 @@ func (l *load) run(id string, j *job) *event {
 		expired := ctx.Err() != nil
 		cancel()
 		e.Receipt = result.GetReceipt()
+		if unknown, is := errors.AsType[*client.UnknownOutcomeError](err); is && unknown.Earlier {
+			err = unknown.Cause // each request's own answer is judged
+		}
 		if refusal, refused := errors.AsType[*client.RefusedError](err); refused {
 			e.Refused, e.Quota, e.RetryAfter = true, refusal.Quota, refusal.RetryAfter
 		}

@@ -237,8 +237,15 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 	if err != nil {
 		return err
 	}
-	options.Patience, options.QueueIfBusy = transferPatience, new(false) // refusals are part of what it measures
-	b.Client, b.Dial = c.Cluster, func() (*client.Client, error) { return client.New(options) }
+	options.QueueIfBusy = new(false) // refusals are part of what it measures
+	offering := options
+	offering.NoRetryOnRefusal = true
+	if b.Client, err = client.New(offering); err != nil { // the command's own client touches the disk for each run
+		return err
+	}
+	defer b.Client.Close()
+	options.Patience = transferPatience
+	b.Dial = func() (*client.Client, error) { return client.New(options) }
 	offer, offersOnly := b.Offer, b.Parts > 0 && f.meet == ""
 	if f.meet != "" {
 		defer func() { b.Team.Close() }()
