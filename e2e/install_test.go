@@ -63,6 +63,8 @@ func TestInstalling(t *testing.T) {
 		contains(t, shell(t, unpacked, `bash -n completions/branchyard.bash; cat completions/*; bin/branchyard __complete ten`),
 			"__start_branchyard", "#compdef branchyard", "complete -c branchyard", "\ntenant\t")
 		shell(t, unpacked, "PYTHONPATH=python python3 -B -c 'import branchyard.cluster'")
+		shell(t, checkout, "go test -c -o "+dir+"/docs.test ./docs")
+		contains(t, shell(t, unpacked+"/docs", dir+"/docs.test -test.v -test.run Links"), "PASS: TestLinksInTheDocsLeadSomewhere")
 		if _, err := exec.LookPath("systemd-analyze"); err == nil {
 			shell(t, unpacked, `sed -i "s|/usr/local|$PWD|" systemd/*`)
 			if said := shell(t, unpacked, "systemd-analyze verify systemd/*"); strings.Contains(said, "branchyard") {

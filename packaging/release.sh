@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds dist/branchyard-VERSION-linux-ARCH.tar.gz: a static binary, shell completions, systemd units,
-# the Python package, the examples, the docs and the API's definition.
+# and every tracked file, since the manual links to the source.
 #
 #   [GOARCH=arm64] packaging/release.sh [VERSION]
 set -euo pipefail
@@ -17,7 +17,7 @@ CGO_ENABLED=0 go build -trimpath -o "$stage/$name/bin/" \
 for shell in bash zsh fish; do
 	GOARCH='' CGO_ENABLED=0 go run ./cmd/branchyard completion "$shell" >"$stage/$name/completions/branchyard.$shell"
 done
-git ls-files -z README.md CHANGELOG.md LICENSE docs examples journal proto python ':!python/*.go' ':!docs/*.go' | xargs -0 cp --parents -t "$stage/$name"
+git ls-files -z | xargs -0 cp --no-dereference --parents -t "$stage/$name"
 cp -r packaging/systemd "$stage/$name"
 
 tar -C "$stage" --owner 0 --group 0 --sort name --mode go=rX -czf "dist/$name.tar.gz" "$name"
