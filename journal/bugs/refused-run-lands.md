@@ -24,3 +24,4 @@
   A gateway answers a refused `resent` request with `unavailable`, and keeps the `Refusal` detail, so Go clients of 0.3 still wait as asked. Before it refuses, it brings its directory of queued ids up to date, once for each batch of refusals.
 - **What remains.** Another sender of the same id, or a process that was killed before it noted anything, can be refused before the first request lands. An id that is never asked for again stays in the client's memory, or as a file.
 - **Tests.** `TestARunThatStillWaitsAtAWorkerIsNotReportedAsRefused`, `TestACommandRemembersAnUnknownOutcome` and `TestPythonRemembersAnUnknownOutcome`, which fail without the fix, and those in `client/unsettled_test.go`.
+  No test covers the missed announcement. In a build that announced nothing, the second gateway refused 5 of 5 queued ids without the fix, and none with it.
