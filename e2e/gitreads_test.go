@@ -199,9 +199,98 @@ func TestOneGitCommandTakesNoObjectFromAnother(t *testing.T) {
 	c.sh(script)
 }
 
-func TestKnownATreeThatAnotherProgramListsIsNoRead(t *testing.T) {
+// readLoose is a library that reads one object's file, and nothing else of the repository.
+const readLoose = `loose() { f=$(git rev-parse $1 | sed 's,..,&/,'); cat .git/objects/$f || cat .git/branchyard/objects/files/$f; } >/dev/null
+	`
+
+func TestATreeThatAnotherProgramOpensIsARead(t *testing.T) {
+	c := upSmall(t)
+	c.deepClone()
+	const commit = "echo mine >> d/f; git commit -qam Mine; "
+	const hook = `printf '#!/bin/sh\n/usr/bin/git ls-tree HEAD z/' > .git/hooks/pre-commit; chmod +x .git/hooks/*; `
+	for _, look := range [][2]string{
+		{"/usr/bin/git ls-tree HEAD still/", "still/new"}, // which is as it was imported
+		{"/usr/bin/git ls-tree HEAD", "new"},
+		{"/usr/bin/git ls-tree HEAD d/", "d/f"},
+		{"/usr/bin/git ls-tree v1 a/b/", "a/b/new"},
+		{"/usr/bin/git cat-file -e HEAD:d/absent || true", "d/absent"},
+		{"git diff --stat v1 HEAD -- a/b/f; git diff HEAD~1; /usr/bin/git ls-tree HEAD a/", "a/cached"},
+		{"loose HEAD:far/x", "far/x/new"},
+		{commit + "/usr/bin/git ls-tree HEAD d/", "d/new"},
+		{commit + "loose HEAD:d", "d/newer"},
+		{commit + "loose HEAD:", "newer"},
+		{"echo mine >> z/f; git stash -q; loose stash:z", "z/new"},
+		{"echo mine >> z/f; git add z; loose $(git write-tree):z", "z/newer"},
+		{hook + commit, "z/newest"},
+		{"/usr/bin/git ls-files -s", "a/f.go"},
+		{"ln .git/index .git/twin; GIT_INDEX_FILE=.git/twin /usr/bin/git ls-files -s", "a/f.go"},
+		{"git worktree add -q /tmp/other; ls /tmp/other/a", "a/new"},
+	} {
+		if c.lookAndRefresh(readLoose+look[0], "echo 2 >> "+look[1]) == "" {
+			t.Errorf("`%s` does not depend on %s", look[0], look[1])
+		}
+	}
+	if c.lookAndRefresh("/usr/bin/git ls-tree HEAD d/", "chmod +x d/f") == "" {
+		t.Error("a tree is no read of its files' modes")
+	}
+	if got := c.lookAndRefresh("test -e .git/index", "echo 3 >> z/f"); got != "" {
+		t.Errorf("finding the index depends on:\n%s", got)
+	}
+	const looks = commit + "/usr/bin/git log; /usr/bin/git ls-tree HEAD d/; /usr/bin/git ls-tree HEAD~1; du -a .git\n" +
+		"git rev-parse --git-path index; git worktree list"
+	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/f.go a/other d/e/g.go d/e/other"); got != "" {
+		t.Errorf("commands that open none of these directories depend on:\n%s", got)
+	}
+}
+
+func TestATreeIsAReadAgainAfterARefresh(t *testing.T) {
 	c := upSmall(t)
 	c.put("dir/f", "1\n")
-	changes := c.lookAndRefresh("/usr/bin/git ls-tree HEAD dir/ | grep dir/f", "touch dir/new")
-	known.Issue(t, changes != "", "a refresh reports:", changes)
+	id := strings.TrimSpace(c.ok("branch", "open"))
+	defer c.ok("branch", "close", id)
+	for range 3 {
+		c.ok("branch", "exec", id, "--", "/usr/bin/git", "ls-tree", "HEAD", "dir/")
+		c.sh("echo 1 >> dir/new")
+		contains(t, c.ok("branch", "refresh", id), "new")
+	}
+}
+
+func TestAnotherProgramIsShownNoListingThatTheRunHasSeenChange(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("dir/f", "1\n")
+	const wait = "\n[ $BRANCHYARD_ATTEMPT -gt 1 ] || branchyard message receive go --wait 5m\n"
+	const list = "echo HEAD:dir | /usr/bin/git cat-file --batch > seen" // which exits 0 if it cannot open the tree
+	for id, script := range map[string]string{
+		"plain":     "git status >&2; " + awaitRival + wait + list,
+		"refreshes": "branchyard refresh; git rev-parse HEAD:dir/f; " + awaitRival + wait + list + " || { git status; " + list + "; }",
+	} {
+		receipt := c.race(id, script, "touch dir/"+id+"; branchyard message send go now")
+		if got := c.ok("cat", "seen"); receipt.Outcome != api.Committed || !strings.Contains(got, id) {
+			t.Errorf("%s: the run ended as %v, and committed:\n%s", id, receipt, got)
+		}
+		c.run("branchyard message receive go")
+	}
+}
+
+func TestARepairShowsAnotherProgramTheNewListing(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("dir/f", "1\n")
+	for id, list := range map[string]string{"tree": "/usr/bin/git ls-tree HEAD dir/", "index": "/usr/bin/git ls-files -s"} {
+		list += " > seen"
+		receipt := c.race(id, list+"; "+awaitRival, "touch dir/"+id, "--repair", list)
+		if got := c.ok("cat", "seen"); receipt.Repairs != 1 || !strings.Contains(got, "dir/"+id) {
+			t.Errorf("%s: the run ended as %v, and committed:\n%s", id, receipt, got)
+		}
+	}
+}
+
+// The rival goes back to content that git has served, and the repository moves with the repair.
+func TestGitPaysNothingThatARepairOwes(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("f", "1\n")
+	c.put("f", "2\n")
+	receipt := c.race("idle", "git show > seen; "+awaitRival, "echo 1 > f", "--repair", "true")
+	if got := c.ok("cat", "seen"); !strings.Contains(got, "\n+1\n") {
+		t.Errorf("the run ended as %v, and committed:\n%s", receipt, got)
+	}
 }

@@ -110,6 +110,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [go-cache-program](go-cache-program.md) | How do agents share Go's cache, but not packages that were built from other headers? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? Superseded by the next |
 | [the-real-git-on-a-lazy-repository](the-real-git-on-a-lazy-repository.md) | How does the real git run on a workspace that has no tree hashes? |
+| [trees-that-other-programs-open](trees-that-other-programs-open.md) | How is a listing recorded when a program reads git's objects by itself? |
 | [what-git-shows-is-a-read](what-git-shows-is-a-read.md) | Which of git's answers can go stale, and what does recording them cost? |
 | [a-check-starts-as-ci](a-check-starts-as-ci.md) | What does git show a check, and what does a revision mean? |
 | [changes-for-a-git-host](changes-for-a-git-host.md) | How do authors, binary files and kept changes reach a review? |

@@ -71,5 +71,4 @@ Thirteen more commands recorded nothing: `diff --raw` and its like, `ls-tree` or
 On 1,150 imported commits the output was the same, and no command that takes its input at once was slower, in one try each on a busy machine.
 A caller that waits for each answer of `cat-file` pays 4 ms for a name that is not a whole id, where it paid 0.3 ms, since another git resolves it.
 
-A program that opens `.git` by itself now reads every name when it takes the index. The trees that it lists are still not reads. A separate folder of
-objects for such programs would show most of them, but not the root or the run's own trees, which are files in `.git/objects`.
+A program that opens `.git` by itself now reads every name when it takes the index. The trees that it lists [became reads later](trees-that-other-programs-open.md).

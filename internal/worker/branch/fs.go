@@ -11,7 +11,7 @@ import (
 // Any call may block, on a store or on a reservation; every call returns once the attempt is stopped.
 type FS struct {
 	Branch *Branch
-	// Program names the calling program. It may be nil, and is called only when the read quota is passed.
+	// Program names the calling program. It may be nil, and is called only about git's files and a passed quota.
 	Program func() string
 }
 
@@ -64,6 +64,9 @@ func (f FS) withFile(verb, path string, body func(*file) error) error {
 func (f FS) ReadAt(path string, p []byte, offset int64) (int, error) {
 	if f.IsServed(path) {
 		return f.Branch.repository.ReadAt(path, p, offset)
+	}
+	if err := f.noteTaken(path); err != nil {
+		return 0, err
 	}
 	return query(f.Branch, f.Program, "read", path, func() (int, error) {
 		found, err := f.Branch.findFile(path)
@@ -255,6 +258,9 @@ func (f FS) Remove(path string) error {
 
 // Rename moves a file, link or directory as rename(2) does, replacing what is at to.
 func (f FS) Rename(from, to string) error {
+	if err := f.noteTaken(from); err != nil {
+		return err
+	}
 	b := f.Branch
 	return b.do(f.Program, "rename", from, func() error {
 		source, err := b.find(from, excusable)

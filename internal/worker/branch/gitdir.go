@@ -25,6 +25,10 @@ type Repository interface {
 	Stat(path string) (agent.Info, error)
 	List(dir string) ([]Entry, error)
 	ReadAt(path string, p []byte, offset int64) (int, error)
+	// NoteForeignLookup comes before a program other than gitcall.Program may open the file of an object.
+	NoteForeignLookup(path string) error
+	// NoteIndexRead comes before any program is given the bytes of gitcall.FullIndex.
+	NoteIndexRead() error
 }
 
 // SetRepository must come before the branch is mounted.
@@ -58,6 +62,27 @@ func (f FS) IsServed(path string) bool {
 	return f.Branch.repository != nil && access.Within(path, gitcall.Served)
 }
 
+// IsGitObject reports whether what a file is a read of depends on who opens it. Each lookup must reach NoteLookup.
+func (f FS) IsGitObject(path string) bool {
+	return (access.Within(path, gitcall.OwnObjects) || access.Within(path, gitcall.Files)) && f.Branch.repository != nil
+}
+
+// NoteLookup comes before a program that has found a file by its path may open it.
+func (f FS) NoteLookup(path string) error {
+	if !f.IsGitObject(path) || f.Program() == gitcall.Program {
+		return nil
+	}
+	return f.Branch.repository.NoteForeignLookup(path)
+}
+
+// noteTaken comes before a program reads a file, or gives it another name.
+func (f FS) noteTaken(path string) error {
+	if path != gitcall.FullIndex || f.Program == nil || f.Branch.repository == nil {
+		return nil
+	}
+	return f.Branch.repository.NoteIndexRead()
+}
+
 // supply comes before a path is looked up or listed.
 func (f FS) supply(path string) error {
 	if f.isGitSetting(path) {
@@ -66,10 +91,15 @@ func (f FS) supply(path string) error {
 	if f.Branch.repository == nil || !access.Within(path, GitDir) {
 		return nil
 	}
+	if path == gitcall.FullIndex && f.Program != nil && f.Program() == gitcall.Program {
+		return nil // it has another index, and is only trying the word as a reference
+	}
 	return f.Branch.repository.Supply(path)
 }
 
-func (f FS) calledByGit() bool { return f.Program != nil && f.Program() == "git" }
+func (f FS) calledByGit() bool {
+	return f.Program != nil && slices.Contains([]string{"git", gitcall.Program}, f.Program())
+}
 
 // isGitSetting reports whether git is looking for one of its own files, which uses no quota.
 func (f FS) isGitSetting(path string) bool {

@@ -72,6 +72,19 @@ func (b *Branch) stillOwing(path string) (restore func()) {
 	}
 }
 
+// WithoutPaying runs work of the runtime's own, which shows the agent nothing.
+func (b *Branch) WithoutPaying(work func()) {
+	b.mu.Lock()
+	owed := maps.Clone(b.owed)
+	b.mu.Unlock()
+	work()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.owed != nil { // a refresh may have paid it all
+		maps.Copy(b.owed, owed)
+	}
+}
+
 // payContext pays for the context keys that a listing shows.
 func (b *Branch) payContext(prefix string) {
 	maps.DeleteFunc(b.owed, func(name string, _ bool) bool {

@@ -32,6 +32,9 @@ func (f FS) Mknod(path string, mode uint32) (agent.Info, error) {
 
 // Copy makes a file with another's content, mode and time. It fetches no committed content.
 func (f FS) Copy(from, to string) (agent.Info, error) {
+	if err := f.noteTaken(from); err != nil {
+		return agent.Info{}, err
+	}
 	b := f.Branch
 	return f.add("link", to, func(place *entry) (*entry, error) {
 		source, err := b.findFile(from)

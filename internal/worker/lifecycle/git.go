@@ -92,7 +92,7 @@ func (s *session) takeGitMessage() {
 	}
 }
 
-// moveRepository lets programs that open the repository by themselves see a refresh.
+// moveRepository lets programs that open the repository by themselves see a refresh or a repair.
 func (s *session) moveRepository() {
 	if s.repository != nil {
 		_ = s.repository.Follow() // the next git command tries again, and reports the error

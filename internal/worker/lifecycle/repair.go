@@ -93,6 +93,7 @@ func (s *session) repair() ([]agent.Stale, error) {
 	if err := s.nameWinners(stale); err != nil {
 		return nil, err
 	}
+	s.branch.WithoutPaying(s.moveRepository)
 	s.stale.Store(&stale)
 	return stale, nil
 }

@@ -10,10 +10,14 @@ import (
 
 // Paths within the workspace.
 const (
+	// OwnObjects has the objects that have been written in the run.
+	OwnObjects = ".git/objects"
 	// OwnDir is in a repository that the worker has supplied.
 	OwnDir = ".git/branchyard"
-	// Index is the sparse index. Programs that do not go through the sandbox's git get a full one, at .git/index.
+	// Index is the sparse index. Programs that do not go through the sandbox's git get FullIndex.
 	Index = OwnDir + "/index"
+	// FullIndex has every file.
+	FullIndex = ".git/index"
 	// Defaults has the settings that any other may override.
 	Defaults = OwnDir + "/defaults"
 	// Served holds the two directories of objects, which are made up as they are read.
@@ -24,6 +28,10 @@ const (
 	// It is only for commands that show the content of no file but those that they name.
 	History = Served + "/history"
 )
+
+// Program is the name of a process of the real git whose command has been described to the worker. The kernel renames
+// a process when it runs another program, so no hook or alias inherits it. It has at most 15 bytes.
+const Program = "git-branchyard"
 
 // The calls. Each takes a Request and returns a Reply.
 const (

@@ -2,6 +2,7 @@ package gitformat
 
 import (
 	"bytes"
+	"compress/zlib"
 	"encoding/binary"
 	"hash/adler32"
 	"io"
@@ -45,6 +46,29 @@ func EncodeLoose(kind string, content []byte) []byte {
 	file := make([]byte, loose.Size())
 	_, _ = loose.Fill(file, 0) // the content is in memory
 	return file
+}
+
+// Kind returns the object's.
+func (l *Loose) Kind() string {
+	kind, _, _ := bytes.Cut(l.header, []byte(" "))
+	return string(kind)
+}
+
+// KindBytes is more than the tables of a compressed block and an object's kind can take.
+const KindBytes = 1024
+
+// KindOfLoose returns the kind of an object from the first KindBytes of its file, or "" if it is no object.
+func KindOfLoose(start []byte) string {
+	reader, err := zlib.NewReader(bytes.NewReader(start))
+	if err != nil {
+		return ""
+	}
+	head := make([]byte, len(KindCommit)+1)
+	_, _ = io.ReadFull(reader, head) // what it lacks is no space
+	if kind, _, found := bytes.Cut(head, []byte(" ")); found {
+		return string(kind)
+	}
+	return ""
 }
 
 // Size returns the file's size.

@@ -32,6 +32,7 @@ func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply
 		gitcall.Show: c.show,
 	}[name]
 	r.Branch.SyncGitDir()
+	r.foreign.ownPlaced.Store(false)
 	if err := answer(); err != nil {
 		return nil, err
 	}

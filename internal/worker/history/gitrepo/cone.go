@@ -204,7 +204,7 @@ func (w *widening) addCommit(id gitformat.ID) (next []gitformat.ID, err error) {
 
 // isLocal reports whether git has made an object in this run.
 func (r *Repository) isLocal(id gitformat.ID) bool {
-	return r.objects.source(id) == nil && r.has(loosePath(".git/objects", id))
+	return r.objects.source(id) == nil && r.has(loosePath(id))
 }
 
 func (w *widening) addDifferences(dir string, a, b gitformat.ID) error {

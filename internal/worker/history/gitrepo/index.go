@@ -110,7 +110,7 @@ func (r *Repository) readStaged(t *trunk, path string) (staged, error) {
 }
 
 // fullIndex returns the index for a program that opens the repository by itself. It takes time by the workspace's size,
-// and is a read of every file's name.
+// and is a read of every file's name. Its bytes tell more: see NoteIndexRead.
 func (r *Repository) fullIndex(current *state) ([]byte, error) {
 	listing := call{Repository: r, Request: &gitcall.Request{Subtrees: []string{""}, ListsNames: true}}
 	if err := listing.readTreeAt(""); err != nil {
@@ -129,10 +129,10 @@ func (r *Repository) fullIndex(current *state) ([]byte, error) {
 
 // takeFullIndex moves what such a program has staged to the sparse index. The next one gets a new full index.
 func (r *Repository) takeFullIndex(current *state) error {
-	if !r.has(fullIndexPath) {
+	if !r.has(gitcall.FullIndex) {
 		return nil
 	}
-	changes, err := r.readStaged(current.trunk, fullIndexPath)
+	changes, err := r.readStaged(current.trunk, gitcall.FullIndex)
 	if err != nil {
 		return err
 	}
@@ -143,5 +143,5 @@ func (r *Repository) takeFullIndex(current *state) error {
 	if err := r.write(files{gitcall.Index: index}); err != nil {
 		return err
 	}
-	return r.Branch.Remove(fullIndexPath)
+	return r.Branch.Remove(gitcall.FullIndex)
 }

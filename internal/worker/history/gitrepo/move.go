@@ -42,14 +42,14 @@ func (r *Repository) catchUp(named []string, always bool) error {
 		paths := slices.DeleteFunc(append(changed, named...), func(path string) bool {
 			return path == "" || !r.Rules().CanRead(path)
 		})
-		if differ, err := r.filesDiffer(paths, current.trunk.head, version); !differ {
+		if differing, err := r.differingFiles(paths, current.trunk.head, version); len(differing) == 0 {
 			return err
 		}
 	}
 	return r.move(current, version)
 }
 
-func (r *Repository) filesDiffer(paths []string, then, now uint64) (bool, error) {
+func (r *Repository) differingFiles(paths []string, then, now uint64) (differing []string, err error) {
 	same := func(a, b *pb.Entry) bool {
 		return a.Kind == b.Kind && (a.Kind != pb.Entry_FILE || a.Version == b.Version)
 	}
@@ -57,13 +57,15 @@ func (r *Repository) filesDiffer(paths []string, then, now uint64) (bool, error)
 		before, errBefore := r.at(then).Lookup(r.ctx, batch, false)
 		after, errAfter := r.at(now).Lookup(r.ctx, batch, false)
 		if err := errors.Join(errBefore, errAfter); err != nil {
-			return false, err
+			return nil, err
 		}
-		if !slices.EqualFunc(before, after, same) {
-			return true, nil
+		for i, path := range batch {
+			if !same(before[i], after[i]) {
+				differing = append(differing, path)
+			}
 		}
 	}
-	return false, nil
+	return differing, nil
 }
 
 // movedRefs are the files, beside the branches, that name a commit which git may go back to.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 )
 
@@ -153,8 +154,8 @@ func (r *Repository) noteServed(source any) (err error) {
 
 var errNoObject = errors.New("the worker has no such object")
 
-func loosePath(objects string, id gitformat.ID) string {
-	return fmt.Sprintf("%s/%x/%x", objects, id[:1], id[1:])
+func loosePath(id gitformat.ID) string {
+	return fmt.Sprintf("%s/%x/%x", gitcall.OwnObjects, id[:1], id[1:])
 }
 
 // readObject returns a commit or tree of the trunk, or any object that git has written loose or that was imported.
@@ -166,7 +167,7 @@ func (r *Repository) readObject(id gitformat.ID) (kind string, content []byte, e
 		tree, err := source.tree()
 		return gitformat.KindTree, tree.Encode(), err
 	}
-	file, err := r.read(loosePath(".git/objects", id))
+	file, err := r.read(loosePath(id))
 	switch {
 	case err != nil:
 		return "", nil, err
@@ -205,7 +206,7 @@ var emptyTree = gitformat.Hash(gitformat.KindTree, nil)
 // addObject adds the file of a loose object to those that are to be written.
 func addObject(to files, kind string, content []byte) gitformat.ID {
 	id := gitformat.Hash(kind, content)
-	to[loosePath(".git/objects", id)] = gitformat.EncodeLoose(kind, content)
+	to[loosePath(id)] = gitformat.EncodeLoose(kind, content)
 	return id
 }
 

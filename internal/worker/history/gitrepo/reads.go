@@ -2,46 +2,102 @@ package gitrepo
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // What git shows of a file or a directory is a read of it, whichever commit it comes from. A file's is recorded where
 // its blob is served. Git opens trees for its own needs too, so a directory's is recorded by the command's words.
+// For programs other than the sandbox's git, see foreign.go.
 
-// dependOn records the read of a file whose content is about to be shown. The repository may be behind the branch, so
-// it fails if the file has changed in between.
-func (r *Repository) dependOn(path string) error {
-	if !r.Rules().CanRead(path) {
-		return nil // nothing of it is shown
-	}
-	if err := r.readFiles([]string{path}); err != nil {
+// dependOn records the reads of files whose content is about to be shown. The repository may be behind the branch, so
+// it fails if one has changed in between.
+func (r *Repository) dependOn(paths ...string) error {
+	rules := r.Rules()
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !rules.CanRead(path) }) // nothing of it is shown
+	if err := r.readFiles(paths); err != nil {
 		return err
 	}
-	if r.Checkout != nil {
-		return r.Branch.DependOnPast(path)
+	for i := 0; r.Checkout != nil && i < len(paths); i++ {
+		if err := r.Branch.DependOnPast(paths[i]); err != nil {
+			return err
+		}
 	}
 	shown, version := r.shownVersion.Load(), r.Branch.Version()
-	if shown == version {
+	if r.Checkout != nil || shown == version {
 		return nil
 	}
-	if differ, err := r.filesDiffer([]string{path}, shown, version); !differ {
-		return err
+	changed, err := r.differingFiles(paths, shown, version)
+	for i := 0; err == nil && i < len(changed); i++ {
+		err = r.Branch.RefusePast(changed[i], shown)
 	}
-	return r.Branch.RefusePast(path, shown)
+	return err
+}
+
+// dependOnDirectory is dependOn for a directory's names and for each of its files. It returns the directories in it.
+func (r *Repository) dependOnDirectory(dir string) (subdirs []string, err error) {
+	rules := r.Rules()
+	if !rules.CanSee(dir) {
+		return nil, nil
+	}
+	listed, err := r.asGit().List(dir)
+	if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR) {
+		return nil, err
+	}
+	shown := r.shownVersion.Load()
+	kinds, err := r.kindsAt(shown, dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range listed {
+		if path := keys.Child(dir, entry.Name); r.Checkout != nil && r.Checkout.Side(path).Mode != 0 {
+			kinds[path] = pb.Entry_FILE
+		}
+	}
+	var files []string
+	for _, path := range slices.Sorted(maps.Keys(kinds)) {
+		if kinds[path] == pb.Entry_DIRECTORY {
+			subdirs = append(subdirs, path)
+		} else if rules.CanRead(path) {
+			files = append(files, path)
+		}
+	}
+	changedNames, err := r.namesChangedSinceShown(ownNames(dir))
+	if err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(append(files, changedNames...), lookupBatch) {
+		r.fs.Prefetch(slices.Clone(batch))
+		if err := r.dependOn(batch...); err != nil {
+			return nil, err
+		}
+	}
+	return subdirs, nil
+}
+
+// dependOnSubtree does the same for a directory and all under it.
+func (r *Repository) dependOnSubtree(top string) error {
+	subdirs, err := r.dependOnDirectory(top)
+	for i := 0; err == nil && i < len(subdirs); i++ {
+		err = r.dependOnSubtree(subdirs[i])
+	}
+	return err
 }
 
 // serveCopies serves every object that git has written in this run. Git prefers its own copy of one, and so would show
 // a file with the same content without asking for it.
 func (r *Repository) serveCopies() error {
-	const objects = ".git/objects"
-	paths, err := r.filesUnder(objects)
+	paths, err := r.filesUnder(gitcall.OwnObjects)
 	for i := 0; err == nil && i < len(paths); i++ {
-		id, isID := gitformat.ParseID(strings.ReplaceAll(strings.TrimPrefix(paths[i], objects), "/", ""))
+		id, isID := looseID(paths[i])
 		if _, isTree := r.objects.source(id).(*directory); isID && !isTree {
 			err = unlessOutdated(r.serve(id)) // the caller is about to catch up
 		}
@@ -95,12 +151,15 @@ func (c *call) readNames(queries []agent.Query) (found bool, files []string, err
 
 // readFiles records reads that count toward the quota.
 func (r *Repository) readFiles(paths []string) error {
-	asGit := branch.FS{Branch: r.Branch, Program: func() string { return "git" }}
 	for _, path := range paths {
-		_, err := asGit.Stat(path)
+		_, err := r.asGit().Stat(path)
 		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR) {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Repository) asGit() branch.FS {
+	return branch.FS{Branch: r.Branch, Program: func() string { return "git" }}
 }

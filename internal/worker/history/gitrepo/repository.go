@@ -53,6 +53,7 @@ type Repository struct {
 	supplying sync.Mutex
 	current   atomic.Pointer[state]
 	objects   table
+	foreign   foreignReads
 	// shownVersion is the trunk's head, or the one that it is moving to.
 	shownVersion atomic.Uint64
 
@@ -73,11 +74,10 @@ type state struct {
 
 // Paths within the workspace.
 const (
-	readyPath     = gitcall.OwnDir + "/ready" // it is there once the files have been written
-	fullIndexPath = ".git/index"
-	patternsPath  = ".git/info/sparse-checkout"
-	trunkRef      = ".git/refs/remotes/origin/main"
-	replacements  = ".git/refs/replace"
+	readyPath    = gitcall.OwnDir + "/ready" // it is there once the files have been written
+	patternsPath = ".git/info/sparse-checkout"
+	trunkRef     = ".git/refs/remotes/origin/main"
+	replacements = ".git/refs/replace"
 )
 
 // maxFileSize is the most that is read of a file under .git, such as an index.
@@ -101,7 +101,7 @@ func (r *Repository) Supply(path string) error {
 	if current == nil || keys.Parent(path) != branch.GitDir || !r.has(gitcall.OwnDir) || r.has(path) {
 		return err
 	}
-	if path == fullIndexPath {
+	if path == gitcall.FullIndex {
 		index, err := r.fullIndex(current)
 		if err != nil {
 			return err

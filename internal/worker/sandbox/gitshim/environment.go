@@ -1,6 +1,7 @@
 package gitshim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
@@ -83,7 +85,12 @@ func forgetCaller() (nested bool) {
 	return true
 }
 
-func (c *command) setEnvironment() error {
+func (c *command) setEnvironment() (err error) {
+	if c.location == workspace { // elsewhere, its words do not tell which directories it lists
+		if c.program, err = describedName(c.git); err != nil {
+			return err
+		}
+	}
 	os.Unsetenv("GIT_DIR") // these two come back as options
 	os.Unsetenv("GIT_WORK_TREE")
 	c.useReplacements()
@@ -99,6 +106,42 @@ func (c *command) setEnvironment() error {
 		}
 	}
 	return os.Setenv("GIT_EXEC_PATH", execPath)
+}
+
+// describedName returns a link that gives git's process the name gitcall.Program. The trees that any other process
+// opens are reads. A script keeps its path, by which it may find the rest of git.
+func describedName(git string) (string, error) {
+	link := filepath.Join(ownDir, "real", git, gitcall.Program)
+	if _, err := os.Lstat(link); err == nil {
+		return link, nil
+	}
+	if isScript(git) {
+		return git, nil
+	}
+	err := cmp.Or(os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink(git, link))
+	if errors.Is(err, fs.ErrExist) { // another git has come first
+		err = nil
+	}
+	return link, err
+}
+
+func isScript(program string) bool {
+	file, err := os.Open(program)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var start [2]byte
+	_, err = file.Read(start[:])
+	return err == nil && string(start[:]) == "#!"
+}
+
+func becomeDescribed(git string, args []string) error {
+	program, err := describedName(git)
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, append([]string{git}, args...), os.Environ())
 }
 
 // useReplacements overrides a caller that turns off refs/replace. Without them, git rejects the trunk's trees.

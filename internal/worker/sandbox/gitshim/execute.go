@@ -190,8 +190,12 @@ func (c *command) locationOptions() []string {
 	return options
 }
 
+func (c *command) realGit(args ...string) *exec.Cmd {
+	return &exec.Cmd{Path: c.program, Args: slices.Concat([]string{c.git}, c.locationOptions(), args)}
+}
+
 func (c *command) process() process {
-	git := exec.Command(c.git, slices.Concat(c.locationOptions(), c.options, c.settings(), c.words())...)
+	git := c.realGit(slices.Concat(c.options, c.settings(), c.words())...)
 	git.Env, git.Stdin, git.Stdout, git.Stderr = os.Environ(), os.Stdin, os.Stdout, os.Stderr
 	return process{git}
 }

@@ -58,13 +58,15 @@ func exitCode(exit *exec.ExitError) int {
 
 // A command is one use of git.
 type command struct {
-	git string // the real one
-	dir string // where it runs, after -C
+	// git is the real one, and program the path by which it is run.
+	git, program string
+	dir          string // where it runs, after -C
 	// options come before its name, without -C, and args after.
 	options, args []string
 	name          string
 	// repository and workTree are those that an option or a variable names, if any.
 	repository, workTree string
+	location             location
 
 	traits
 	worker *worker
@@ -75,6 +77,9 @@ func run(args []string) error {
 	if err != nil {
 		return err
 	}
+	if os.Getenv(shadowVariable) != "" { // the child of a git that works in a shadow stays there
+		return becomeDescribed(git, args)
+	}
 	nested := forgetCaller()
 	become := func(args ...string) error { return syscall.Exec(git, append([]string{git}, args...), os.Environ()) }
 	c, err := parseCommand(args)
@@ -84,8 +89,8 @@ func run(args []string) error {
 	if err != nil || c.needsNoRepository() {
 		return become(args...)
 	}
-	c.git, c.traits = git, traitsOf(c.name, c.args)
-	switch c.locate() {
+	c.git, c.program, c.traits = git, git, traitsOf(c.name, c.args)
+	switch c.location = c.locate(); c.location {
 	case otherRepository:
 		return become(args...)
 	case otherWorkTree:

@@ -56,7 +56,7 @@ func (c *command) runInShadow(index string, prepared *gitcall.Reply) error {
 	moved.dir, moved.repository, moved.workTree, moved.args = s.translate(c.dir), gitDir, root, s.translateArgs(c)
 	git := moved.process()
 	git.useIndex(index)
-	git.Env = append(git.Env, "GIT_EXEC_PATH=", shadowVariable+"=1") // its children stay in the shadow
+	git.Env = append(git.Env, shadowVariable+"=1")
 	switch c.name {
 	case "status":
 		return git.runStatus()

@@ -228,7 +228,7 @@ func (c *command) objectsNamed(names []string) ([]string, error) {
 		}
 		input.WriteString(name + "\n")
 	}
-	ask := exec.Command(c.git, append(c.locationOptions(), "cat-file", "--batch-check=%(objectname) %(objecttype)")...)
+	ask := c.realGit("cat-file", "--batch-check=%(objectname) %(objecttype)")
 	ask.Env, ask.Stdin = append(ask.Environ(), indexVariable+"="+noIndex), strings.NewReader(input.String())
 	output, err := ask.Output()
 	if _, gaveUp := err.(*exec.ExitError); err != nil && !gaveUp { //nolint:errorlint // Output does not wrap it

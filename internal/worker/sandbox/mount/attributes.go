@@ -15,8 +15,12 @@ const (
 	blockBytes     = 4096
 )
 
-func (m *Mount) entry(n *node, info agent.Info) fuse.EntryOut {
-	return fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
+func (m *Mount) entry(n *node, path string, info agent.Info) fuse.EntryOut {
+	entry := fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
+	if n.kind == agent.ModeFile && m.fs.IsGitObject(path) {
+		entry.EntryValid = 0
+	}
+	return entry
 }
 
 func (m *Mount) attributes(n *node, info agent.Info) fuse.Attr {

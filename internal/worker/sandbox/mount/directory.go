@@ -30,6 +30,10 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 				return nil
 			}
 		}
+		if err == nil && info.Mode&agent.ModeType == agent.ModeFile && r.fs.NoteLookup(path) != nil {
+			*out = m.entry(m.unreadableFile(r.node), path, info)
+			return nil //nolint:nilerr // the program meets the error when it reads
+		}
 		if err == nil {
 			n := m.enter(r, name, info, out)
 			m.kernel.afterReply = func() { m.prepareAfter(r, n) }
@@ -38,13 +42,22 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 	})
 }
 
+// unreadableFile returns a new node that can be opened, and whose reads all fail. Git takes an object that it cannot
+// open to be missing, and would answer that a commit has no such path.
+func (m *Mount) unreadableFile(dir *node) *node {
+	const noName = "/"
+	n := m.nodes.reference(dir, noName, agent.ModeFile)
+	m.nodes.remove(dir, noName, nil)
+	return n
+}
+
 func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) *node {
 	path := keys.Child(dir.path, name)
 	if info.Mode&agent.ModeType == agent.ModeFile {
 		m.expectContent(dir.node, name, path, contentOf(m.fs.CommittedDigest(path), info))
 	}
 	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
-	*out = m.entry(n, info)
+	*out = m.entry(n, path, info)
 	r := request{fs: dir.fs, node: n, path: path}
 	if m.planPush(r, info); n.pushBytes > 0 {
 		out.AttrValid = 0

@@ -42,7 +42,7 @@ func (m *Mount) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.
 		}
 		m.nodes.link(dir.node, name, source.node)
 		m.nodes.touch(dir.node)
-		*out = m.entry(source.node, info)
+		*out = m.entry(source.node, path, info)
 		return nil
 	})
 }

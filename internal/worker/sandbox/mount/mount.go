@@ -5,7 +5,7 @@
 // and all. After it the kernel may therefore cache the entry, the attributes and the pages for good, and
 // need not tell of opens, closes or syncs. Listings carry only names and types, never attributes
 // that nobody recorded. Writes go straight through to the branch, except those to mapped pages, and
-// locks stay in the kernel.
+// locks stay in the kernel. Only the files of git's objects are looked up at every use: see branch.FS.IsGitObject.
 // Changes that do not come through the mount are pushed to the kernel as invalidations: see Change.
 //
 // A Device is a sandbox's connection to the kernel, and a Mount is one command's branch on it. The files fetch, batch,

@@ -46,7 +46,7 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 		push := encodePush(next, forecast.Content, padding(len(forecast.Content)))
 		_ = m.kernel.device.use(func(device int) { sendParts(device, push) }) // an ended connection needs none
 	}
-	reply := encodeMessage(0, m.entry(next, forecast.Info), 0)
+	reply := encodeMessage(0, m.entry(next, path, forecast.Info), 0)
 	m.kernel.shortcut = func(device int, request []byte) bool {
 		if !isLookup(request, dir.node, name) || !m.fs.Confirm(forecast, func() {
 			copy(unique(reply), unique(request))
