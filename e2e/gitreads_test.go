@@ -55,6 +55,11 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		{"git rev-parse HEAD:d/e | git cat-file --batch >/dev/null", "d/e/g.go"},
 		{"cd a; printf 'contents HEAD:./b' | git cat-file --batch-command >/dev/null", "a/b/newer"},
 		{"/usr/bin/git ls-files", "far/new"},
+		{"git diff --raw --output=/tmp/ids v1 HEAD", "d/f"},
+		{"git fast-export --no-data HEAD", "d/f"},
+		{"git branch other; git reflog --raw other", "d/f"},
+		{"echo :0:z/f | git cat-file --batch-check | grep blob", "z/f"},
+		{"echo 'HEAD^{/:*}:z/absent' | git cat-file --batch-check", "z/absent"},
 	} {
 		if c.lookAndRefresh(look[0], "echo 2 >> "+look[1]) == "" {
 			t.Errorf("`%s` does not depend on %s", look[0], look[1])

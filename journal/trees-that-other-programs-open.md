@@ -43,3 +43,8 @@ Each open of an object now costs a request. The children of `stash -u` also pass
   For other programs, finding it reads the names, and only its bytes read the files.
 - A tree that had just changed was first refused with an error from the lookup. `cat-file --batch` then printed `missing` and exited 0. The lookup now gives an inode that cannot be read, so git dies as it does for a file.
 - A repair did not move the repository until the sandbox's git next ran. A repair by `/usr/bin/git` was therefore refused the old tree, and the agent ran again. It now moves at once.
+
+## The same for the sandbox's git
+
+Of 28 commands tried against the relay of ids and names, five missed a read: `--raw --output` in two forms, `fast-export --no-data`, and `cat-file --batch` of two names with a second colon.
+So the name is now given only to commands that are on a list, and whose output the relay sees. `cat-file --batch` also took every `:PATH` to be missing, since it had no index.

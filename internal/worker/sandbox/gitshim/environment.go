@@ -86,7 +86,7 @@ func forgetCaller() (nested bool) {
 }
 
 func (c *command) setEnvironment() (err error) {
-	if c.location == workspace { // elsewhere, its words do not tell which directories it lists
+	if c.isDescribed() {
 		if c.program, err = describedName(c.git); err != nil {
 			return err
 		}

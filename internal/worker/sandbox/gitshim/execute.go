@@ -53,7 +53,7 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 	if !c.ownIndex {
 		git.useIndex(noIndex)
 	}
-	if opened.Checking || c.printsIDs() || c.readsNames() {
+	if opened.Checking || c.printsIDs() || readsNames(c.name, c.args) {
 		return c.runRelayed(git)
 	}
 	return git.become()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // Some commands tell of files that their words do not name, and whose objects they do not open. This program relays the
@@ -28,15 +29,15 @@ func (c *command) printsIDs() bool {
 		return true
 	}
 	words, _ := beforeDashes(c.args)
-	return c.history && slices.ContainsFunc(words, func(word string) bool {
+	return (c.history || c.name == "reflog") && slices.ContainsFunc(words, func(word string) bool {
 		return word == "--raw" || strings.HasPrefix(word, "--patch-with-r") || strings.HasPrefix(word, "--objects")
 	})
 }
 
-// readsNames reports whether the command takes the names of objects from its input.
-func (c *command) readsNames() bool {
+// readsNames reports whether a command takes the names of objects from its input.
+func readsNames(name string, args []string) bool {
 	isBatch := func(word string) bool { return strings.HasPrefix(word, "--batch") }
-	return c.name == "cat-file" && slices.ContainsFunc(c.args, isBatch)
+	return name == "cat-file" && slices.ContainsFunc(args, isBatch)
 }
 
 // runRelayed runs git with the relay that it needs, if any.
@@ -50,7 +51,7 @@ func (c *command) runRelayed(git process) error {
 			return nil // the reader has had enough, and git had already ended
 		}
 		return cmp.Or(output.refusal, err)
-	case c.readsNames():
+	case readsNames(c.name, c.args):
 		return c.runWithNames(git)
 	}
 	return git.run()
@@ -165,8 +166,10 @@ func (c *command) showNamed(relay *worker, lines []string) error {
 		case name != "" && !strings.Contains(name, "\n"):
 			names = append(names, name)
 		}
-		if _, path, hasPath := strings.Cut(name, ":"); hasPath {
-			request.Paths = append(request.Paths, c.pathInRevision(path))
+		for i, char := range name[:min(len(name), limits.PathLength)] { // a revision or a stage may have colons too
+			if char == ':' {
+				request.Paths = append(request.Paths, c.pathInRevision(name[i+1:]))
+			}
 		}
 	}
 	if err := c.addObjects(request, names); err != nil {

@@ -33,7 +33,7 @@ const (
 func (c *command) mayRetry() bool {
 	_, err := unix.IoctlGetTermios(syscall.Stdout, unix.TCGETS)
 	toTerminal := err == nil
-	takesInput := c.readsNames() || slices.Contains(c.args, "--stdin") || slices.Contains(c.args, "-")
+	takesInput := readsNames(c.name, c.args) || slices.Contains(c.args, "--stdin") || slices.Contains(c.args, "-")
 	makesFiles := c.name == "format-patch" && !slices.Contains(c.args, "--stdout")
 	return c.showsContent() && !toTerminal && !takesInput && !makesFiles && os.Getenv(retriedVariable) == ""
 }

@@ -50,8 +50,13 @@ const (
 	keptLoose   = "the worker looks after its objects, references and sparse checkout"
 )
 
-// commands has those that differ from the rest, such as checkout, merge and rebase.
+// changesFiles is also assumed of a command that is not listed.
+var changesFiles = traits{shape: gitcall.Sparse, stages: true, revisions: true, checksOut: true}
+
 var commands = map[string]traits{
+	"checkout switch restore reset read-tree stash bisect bisect--helper": changesFiles,
+	"merge merge-recursive merge-ours pull rebase revert cherry-pick":     changesFiles,
+
 	"status":                       {shape: gitcall.Sparse, scans: true, asks: true},
 	"add stage":                    {shape: gitcall.Sparse, scans: true, stages: true},
 	"clean":                        {shape: gitcall.Sparse, scans: true},
@@ -80,13 +85,17 @@ var commands = map[string]traits{
 	"gc repack prune pack-refs commit-graph sparse-checkout": {refusal: keptLoose},
 }
 
-func traitsOf(name string, args []string) traits {
-	t := traits{shape: gitcall.Sparse, stages: true, revisions: true, checksOut: true}
+func listedTraits(name string) (t traits, isListed bool) {
 	for names, listed := range commands {
 		if slices.Contains(strings.Fields(names), name) {
-			t = listed
+			return listed, true
 		}
 	}
+	return changesFiles, false
+}
+
+func traitsOf(name string, args []string) traits {
+	t, _ := listedTraits(name)
 	switch name {
 	case "log", "rev-list", "shortlog", "cherry":
 		t.onlyNamed = hasOnly(args, logOptions)
@@ -125,12 +134,21 @@ func traitsOf(name string, args []string) traits {
 	case "show", "cat-file", "rev-parse":
 		if slices.ContainsFunc(args, func(word string) bool { return strings.HasPrefix(word, ":") }) {
 			t.shape = gitcall.Partial
+		} else if readsNames(name, args) { // one may be :PATH
+			t.shape = gitcall.Sparse
 		}
 		t.showsIDs = name == "cat-file" && !hasOption(args, "-e", "-t")
 		// That a commit has no such file is an answer.
 		t.asks = t.asks && !slices.ContainsFunc(operands(args), func(word string) bool { return strings.Contains(word, ":") })
 	}
 	return t
+}
+
+// isDescribed reports whether the worker is told all that the command shows of the trees that it opens.
+func (c *command) isDescribed() bool {
+	_, isListed := listedTraits(c.name)
+	escapesRelay := c.printsIDs() && hasOption(c.args, "--output")
+	return isListed && c.location == workspace && !escapesRelay
 }
 
 // assumesUnchanged reports whether the command's index has that flag on its clean entries. Without it, git 2.39 takes

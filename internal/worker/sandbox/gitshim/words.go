@@ -51,7 +51,7 @@ func operands(args []string) []string {
 func (c *command) request() *gitcall.Request {
 	request := &gitcall.Request{
 		ReadsPaths: c.history || c.describes, ChecksOut: c.checksOut, Parents: c.parents,
-		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions,
+		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions || readsNames(c.name, c.args),
 		Listed: c.listedDirs(), ShowsIDs: c.showsIDs, ShowsContent: c.showsContent(),
 		ShowsTrees: c.name == "show" || c.name == "cat-file" && c.showsIDs,
 		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
