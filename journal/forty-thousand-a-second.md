@@ -35,7 +35,7 @@ Stores now had 6 cores, gateways 4 and worker machines 5. Two minutes of seed 82
 | sequencers | 6 | 9 of 24 |
 
 It missed the headline's latencies. Commit p99 was 886 ms, and added wait 248 ms at the median. The drain of 60 s was too short for long runs.
-Of all commits 0.92% were parked, and 16% of the lockfile's. The deciding thread was 45% busy for 80 s, and then 75% for half a minute, in which runs waited.
+Of all commits 0.92% were parked, and [16% of the lockfile's](bugs/stopped-edit-holds-the-lockfile.md). The deciding thread was 45% busy for 80 s, and then 75% for half a minute, in which runs waited.
 
 **The second question.** Where do those waits come from, and what does a sandboxed run now cost a worker machine? A tenth of the cluster, at the same load for each machine,
 shows the disks' and the workers' part. Only the whole shows the leader's.
@@ -139,7 +139,7 @@ We removed the workers, restarted the hung sequencer on its own disk with `--for
   Each was refused for `live_runs` 43 to 47 s after it was first sent, and landed 5 to 10 s later. That fits a call that ends with an unknown outcome after 30 s: `bench` then sends the id again,
   and takes a refusal of that new call as final, though an earlier copy may still wait at a worker. The history does not record the earlier answers, so a fault in the cluster is not ruled out for those three. We have since [reproduced that sequence, and fixed it](bugs/refused-run-lands.md).
 - **19,023 receipts were not expected.** 18,995 runs failed, the first of them 36 s after the cut. Those that we read had found no memory: a worker charges each run 9 MiB for the lockfile, though they share it, and 16% of the lockfile's commits were parked.
-  We do not know what parked them. Other receipts count an interruption that the listed faults do not explain.
+  The lack of memory [may be what parked them](bugs/stopped-edit-holds-the-lockfile.md#a-second-way-to-the-same-hold). Other receipts count an interruption that the listed faults do not explain.
 - **926 of 4,122 saturated windows were short,** the worst at 30%, in the overload.
 
 Over the whole trial, commit p99 was 5.0 s, added wait was 1.3 s at the median, and 49% of the long runs landed.

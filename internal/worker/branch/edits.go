@@ -108,7 +108,8 @@ func (b *Branch) findDraft(path string) (*entry, *merge.Draft, error) {
 		return e, merge.NewDraft(merge.Rule{Format: b.formatOf(path)}, rope.Rope{}), nil
 	}
 	draft, err := b.draftOf(b.fileOf(e))
-	if err != nil && b.failure == nil { // the end of the attempt says nothing about the file
+	// The end of the attempt and the worker's lack of memory can come at any version, so they say nothing about the file.
+	if err != nil && b.failure == nil && !errors.Is(err, syscall.ENOMEM) {
 		b.dependOn(e, nil)
 	}
 	return e, draft, err

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
@@ -127,5 +129,19 @@ func TestAnAttemptThatIsStoppedInATypedCallLeavesNoNeedForTheWholeFile(t *testin
 		if slices.Contains(reads, keys.File("deps.lock")) || slices.Contains(reads, keys.File("text")) {
 			t.Errorf("after %s, the next attempt would hold the whole file", name)
 		}
+	}
+}
+
+func TestATypedCallThatFindsNoMemoryLeavesNoNeedForTheWholeFile(t *testing.T) {
+	w := workspace(t)
+	land(t, w, write("deps.lock", "a="+strings.Repeat("1", 4*mebibyte)+"\n"))
+	b := w.Branch(branch.Options{Memory: memorypool.NewPool(mebibyte).For("")})
+	if err := setEntry("deps.lock", "b", "2")(b); !errors.Is(err, syscall.ENOMEM) {
+		t.Fatalf("setting an entry gave %v", err)
+	}
+	var footprint reservation.Footprint
+	b.Footprint(nil, footprint.Add)
+	if slices.Contains(footprint.Encode().Reads, keys.File("deps.lock")) {
+		t.Error("the next attempt would hold the whole file")
 	}
 }
