@@ -29,6 +29,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? *Mostly superseded by landing-any-mix* |
 | [landing-any-mix](landing-any-mix.md) | Which reservations land any mix of runs, and not only the benchmark's? |
 | [who-a-run-lost-to](who-a-run-lost-to.md) | Which losers join a batch, and which rules for yielding did harm? |
+| [overdue-holders](overdue-holders.md) | How is a hung holder told from one that thinks for minutes? |
 | [the-floor-of-refresh](the-floor-of-refresh.md) | Could any order of commits shorten the wait of agents that refresh? |
 | [holding-by-age](holding-by-age.md) | Which reservations land agents that last minutes, and why is that not the rule for all runs? |
 | [urgent-commits](urgent-commits.md) | When may a short commit abort a long run, and can the threshold of reads go? |

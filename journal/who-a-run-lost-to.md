@@ -40,7 +40,7 @@ The price is beside a flood that reserves: 10 of 15 mixes of the model of shares
 
 **Removing them left a hole.** A hung holder whose tenant landed 5 commits a second still had all of another's parked after a minute, where it had yielded in 1.8 s. Lag grew so slowly that the parked runs became too old to count.
 Their age is now ignored if their tenant has stopped landing and the holder's is ahead, and it yields in 7.8 s. Applying that to sixth attempts killed three runs of `TestNoLastAttemptIsKilledWhenAllTenantsWaitAlike`, so it only aborts.
-A hung sixth attempt is a known issue, as is a hung holder beside which nothing lands. That one used to yield in 10 s.
+A hung sixth attempt is a known issue, as is a hung holder beside which nothing lands. That one used to yield in 10 s. [overdue-holders](overdue-holders.md) narrows both.
 
 With readers that think for longer than a window, nothing lands in some windows whatever the order.
 

@@ -3,37 +3,59 @@ package ledger
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/check/known"
 )
 
-// landsPastHungHolder parks all of a busy tenant's commits behind a holder that never ends, while the holder's tenant
-// lands some each second. It reports whether the first has landed after so many seconds.
-func landsPastHungHolder(t *testing.T, aborts, perSecond, seconds int) bool {
+// A hang is a holder that never ends, with all of a busy tenant's commits parked behind it.
+type hang struct {
+	aborts    int
+	earlier   time.Duration // how long the holder's earlier attempts took
+	perSecond int           // how many commits its own tenant lands
+}
+
+// yieldsWithin reports whether the first parked commit has landed after so many seconds.
+func (h hang) yieldsWithin(t *testing.T, seconds int) bool {
 	c := settled(t)
 	c.setTenant(&api.Tenant{Name: "other"})
-	c.flow(10, map[string]int{"other": perSecond, api.DefaultTenant: 30})
-	held := manyFiles("f")
-	c.startAs("other", "holder").losing(aborts).reserve(held, nil).ok()
+	both := map[string]int{"other": h.perSecond, api.DefaultTenant: 30}
+	c.flow(10, both)
+	held, holder := manyFiles("f"), c.startAs("other", "holder")
+	c.flow(int(h.earlier.Seconds()), both)
+	holder.losing(h.aborts - 1)
+	holder.began(holder.retry("f0", held, nil))
 	for second := range seconds {
 		for i := 30 * second; i < 30*(second+1); i++ {
 			c.start(fmt.Sprint("mine", i)).submit(nil, create(fmt.Sprint("f", i%len(held))))
 		}
-		c.flow(1, map[string]int{"other": perSecond})
+		c.flow(1, map[string]int{"other": h.perSecond})
 	}
 	return c.ends["mine0"].GetReceipt().GetOutcome() == api.Committed
 }
 
 func TestAHungHolderOfASlowTenantStarvesNoOtherForAWindow(t *testing.T) {
 	for _, perSecond := range []int{5, 10} {
-		if !landsPastHungHolder(t, 4, perSecond, 8) {
+		if !(hang{aborts: 4, perSecond: perSecond}).yieldsWithin(t, 8) {
 			t.Errorf("a holder whose tenant lands %d commits a second did not yield", perSecond)
 		}
 	}
 }
 
+func TestAHolderThatStopsATenantYieldsOnceItIsOverdue(t *testing.T) {
+	for _, h := range []hang{{aborts: 4}, {aborts: 5, perSecond: 5}} {
+		if !h.yieldsWithin(t, 11) {
+			t.Errorf("%+v did not yield after a window", h)
+		}
+		h.earlier = 7 * time.Second // urgent commits would override a longer run at once
+		if h.yieldsWithin(t, 12) || !h.yieldsWithin(t, 18) {
+			t.Errorf("%+v did not yield at twice the time of its earlier attempts", h)
+		}
+	}
+}
+
 func TestKnownAHungHolderStopsAnotherTenant(t *testing.T) {
-	known.Issue(t, landsPastHungHolder(t, 4, 0, 11), "a fifth attempt, while nothing else lands")
-	known.Issue(t, landsPastHungHolder(t, 5, 5, 11), "a sixth attempt, while its tenant lands 5 commits a second")
+	known.Issue(t, hang{aborts: 1}.yieldsWithin(t, 11), "a run that has never reached its end, while nothing else lands")
+	known.Issue(t, hang{aborts: 5}.yieldsWithin(t, 11), "a sixth attempt, while nothing else lands")
 }
