@@ -181,14 +181,30 @@ func TestARunningCatFileGivesNoAnswerThatTheRunHasSeenChange(t *testing.T) {
 	}
 }
 
-func TestKnownARunningCatFileFailsWhenAFileChangesUnderIt(t *testing.T) {
+func TestARunningCatFileGoesOnWhenAFileChangesUnderIt(t *testing.T) {
+	c := up(t, "--workers", "1")
+	for id, asked := range map[string][2]string{"path": {"HEAD:dir/f", "fresh"}, "staged": {":dir/f", "fresh"}, "id": {"$old", "old"}} {
+		c.put("dir/f", "old\n")
+		const first = "branchyard refresh; old=$(echo old | git hash-object --stdin); git -C dir status"
+		receipt := askCatFileLate(c, id, first, asked[0], "echo fresh > dir/f")
+		if receipt.Outcome != api.Committed || receipt.Attempts != 1 {
+			t.Fatalf("got %v\n%s", receipt, c.try("logs", id).stderr)
+		}
+		if got := c.ok("cat", "seen"); strings.Count(got, "\ncommitter ") != 1 || !strings.HasSuffix(got, "\n"+asked[1]+"\n\n") {
+			t.Errorf("%s: the answers are:\n%s", id, got)
+		}
+	}
+}
+
+func TestKnownAnotherProgramFailsOnAFileThatHasJustChanged(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("dir/f", "old\n")
-	receipt := askCatFileLate(c, "late", "branchyard refresh", "HEAD:dir/f", "echo fresh > dir/f")
+	const work = "\nbranchyard message receive go --wait 5m; echo asking; /usr/bin/git cat-file -p HEAD:dir/f > seen"
+	receipt := c.race("late", "branchyard refresh; git status; "+awaitRival+work, "echo fresh > dir/f; branchyard message send go now")
 	if receipt.Outcome == api.Committed {
 		contains(t, c.ok("cat", "seen"), "fresh")
 	} else {
-		contains(t, c.try("logs", "late").stderr, "run it again")
+		contains(t, c.try("logs", "late").stdout, "asking")
 	}
 	known.Issue(t, receipt.Outcome == api.Committed, receipt)
 }

@@ -54,6 +54,7 @@ second, such an agent's diff of 400 files died of SIGBUS three times in three.
 | **the same, and go on past what was printed if the next try repeats it** | Chosen. It costs one more process |
 
 The command still fails if the next try differs, or if it writes to a terminal, reads its input or is `/usr/bin/git`. It shows nothing stale, and the next one starts from the head.
+`cat-file --batch` goes on, since its lines are relayed: one git answers those before the changed file, and another the rest.
 
 Still covered only by `read_history`: that no later commit exists, and so which files a comparison leaves out. So is a directory's id.
 

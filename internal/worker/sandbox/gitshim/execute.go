@@ -213,6 +213,14 @@ func (p process) run() error {
 	if err := p.Start(); err != nil {
 		return err
 	}
-	go func() { _ = p.Process.Signal(<-signals) }() // it fails only once git has exited
+	exited := make(chan struct{})
+	defer close(exited)
+	go func() {
+		select {
+		case received := <-signals:
+			_ = p.Process.Signal(received) // it fails only once git has exited
+		case <-exited:
+		}
+	}()
 	return p.Wait()
 }

@@ -70,6 +70,7 @@ type command struct {
 
 	traits
 	worker *worker
+	names  *nameInput
 }
 
 func run(args []string) error {
@@ -116,7 +117,9 @@ func run(args []string) error {
 	if err == nil && opened.MustNotStop && !opened.Checking && !nested && c.mayRetry() {
 		return c.retry(args, opened.Trunk)
 	}
-	if err == nil {
+	if err == nil && readsNames(c.name, c.args) {
+		err = c.answerNames(request, opened)
+	} else if err == nil {
 		err = c.execute(request, opened)
 	}
 	return c.reportFailure(err)

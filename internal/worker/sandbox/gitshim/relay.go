@@ -94,6 +94,43 @@ func (r *idRelay) Write(output []byte) (int, error) {
 	return os.Stdout.Write(output)
 }
 
+// A nameInput is cat-file's input, with the lines that have been taken from it and not yet given to git.
+type nameInput struct {
+	*bufio.Reader
+	pending string
+	err     error // the one that came after them
+}
+
+// answerNames runs cat-file. When a line names what has just changed, git answers the earlier ones and ends, the
+// repository moves, and another git takes the rest.
+func (c *command) answerNames(request *gitcall.Request, opened *gitcall.Reply) error {
+	c.names = &nameInput{Reader: bufio.NewReaderSize(os.Stdin, relayBytes)}
+	for {
+		try := *c
+		result := try.execute(new(*request), opened)
+		if !errors.Is(result, errOutdated) {
+			return result
+		}
+		moved, err := c.worker.call(gitcall.Open, request)
+		if err != nil || moved.Trunk == opened.Trunk {
+			return cmp.Or(err, result)
+		}
+		opened = moved
+	}
+}
+
+// take sets pending to the lines that have arrived, unless it has some.
+func (n *nameInput) take(end byte) {
+	if n.pending != "" {
+		return
+	}
+	n.pending, n.err = n.ReadString(end)
+	arrived, _ := n.Peek(n.Buffered())
+	whole := bytes.LastIndexByte(arrived, end) + 1
+	n.pending += string(arrived[:whole])
+	_, _ = n.Discard(whole) // they are in the buffer
+}
+
 // runWithNames does not wait for the end of the input, which a caller may keep open after git has died.
 func (c *command) runWithNames(git process) error {
 	relay, err := dial()
@@ -113,7 +150,7 @@ func (c *command) runWithNames(git process) error {
 	err = git.run()
 	select {
 	case refusal := <-ended:
-		return cmp.Or(refusal, err)
+		return cmp.Or(err, refusal) // a git that failed has left lines unanswered
 	default:
 		return err
 	}
@@ -125,16 +162,13 @@ func (c *command) relayNames(relay *worker, git io.Writer) error {
 	if hasOption(c.args, "-z", "-Z") {
 		end = 0
 	}
-	input := bufio.NewReaderSize(os.Stdin, relayBytes)
 	for {
-		lines, readErr := input.ReadString(end)
-		arrived, _ := input.Peek(input.Buffered())
-		whole := bytes.LastIndexByte(arrived, end) + 1
-		lines += string(arrived[:whole])
-		_, _ = input.Discard(whole) // they are in the buffer
+		c.names.take(end)
+		lines, readErr := c.names.pending, c.names.err
 		if err := c.showNamed(relay, strings.Split(lines, string(end))); err != nil {
 			return err
 		}
+		c.names.pending = ""
 		_, writeErr := io.WriteString(git, lines)
 		if writeErr != nil || errors.Is(readErr, io.EOF) {
 			return nil //nolint:nilerr // git has ended, and its exit code says why
@@ -162,7 +196,7 @@ func (c *command) showNamed(relay *worker, lines []string) error {
 		_, isID := gitformat.ParseID(name)
 		switch {
 		case isID:
-			request.Objects = append(request.Objects, name)
+			request.Objects, request.Printed = append(request.Objects, name), append(request.Printed, name)
 		case name != "" && !strings.Contains(name, "\n"):
 			names = append(names, name)
 		}
