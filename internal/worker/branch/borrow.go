@@ -1,12 +1,16 @@
 package branch
 
-import "time"
+import (
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+)
 
 // What a branch takes from its worker
 //
 // Each branch may hold a little memory for nothing, and borrows the rest from the tenant's share. When the
 // share refuses, written files spill and fetched content is let go, which costs only time. What has to be
-// in memory, such as a draft, a message or a large reply, fails with ENOMEM.
+// in memory, such as a draft, a message or a large reply, waits for a while, and then fails with ENOMEM.
 const (
 	freeMemory = 1 << 20
 	borrowStep = 1 << 20
@@ -18,7 +22,7 @@ const (
 
 // owing returns what the branch must have borrowed to hold more bytes besides what it holds.
 func (s *space) owing(more int64) int64 {
-	held := s.memory + s.drafts + s.retained + s.values + s.searches + s.waiting + max(0, s.names-freeNames)
+	held := s.memory + s.drafts - s.sharedBytes + s.retained + s.values + s.searches + s.waiting + max(0, s.names-freeNames)
 	return (max(0, held+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
 }
 
@@ -28,6 +32,51 @@ func (s *space) afford(more int64) error {
 	err := s.share.Take(lacking)
 	if err == nil {
 		s.borrowed += lacking
+	}
+	return err
+}
+
+// need is afford for what has to be in memory, and waits for other branches to give some back.
+// One that has a loan itself does not wait, or branches that each had a part of the pool would wait for each other.
+func (s *space) need(more int64) error {
+	for {
+		err := s.afford(more)
+		hasLoan := s.borrowed+s.sharedBytes > 0
+		if err == nil || hasLoan || !s.share.CouldHold(s.owing(more)) || s.await == nil || !s.await() {
+			return err
+		}
+	}
+}
+
+// shareBase has the pool count a draft's base in place of the branch, since other branches' drafts have much the same memory.
+func (s *space) shareBase(draft *merge.Draft) {
+	if draft.Base().Len() <= freeMemory || !s.share.Crowded() {
+		return
+	}
+	if s.shared == nil {
+		s.shared = map[*merge.Draft]bool{}
+	}
+	s.share.HoldRope(draft.Base())
+	s.shared[draft], s.sharedBytes = true, s.sharedBytes+draft.Base().Len()
+}
+
+// dropBase undoes shareBase, if that did anything.
+func (s *space) dropBase(draft *merge.Draft) {
+	if s.shared[draft] {
+		delete(s.shared, draft)
+		s.sharedBytes -= draft.Base().Len()
+		s.share.DropRope(draft.Base())
+	}
+}
+
+// unshare has the branch pay in full for a draft that is about to copy its base.
+func (s *space) unshare(draft *merge.Draft) error {
+	if !s.shared[draft] {
+		return nil
+	}
+	err := s.afford(draft.Base().Len())
+	if err == nil {
+		s.dropBase(draft)
 	}
 	return err
 }

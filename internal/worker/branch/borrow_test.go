@@ -2,6 +2,7 @@ package branch_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,9 +11,11 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const mebibyte = 1 << 20
@@ -96,5 +99,103 @@ func TestDiffingIsChargedByItsSizeAtMost(t *testing.T) {
 	_, err := b.Seal()
 	if must(t, err); charged == 0 || charged > time.Millisecond {
 		t.Fatalf("a diff of ten bytes was charged %v", charged)
+	}
+}
+
+// cachedRope is a workspace with one large file, which it serves as a worker's cache does: each reader gets a rope
+// that differs from the last in a few nodes.
+type cachedRope struct {
+	*branchtest.Workspace
+	content rope.Rope
+}
+
+func newCachedRope(t *testing.T, firstLine string) *cachedRope {
+	text := []byte(firstLine)
+	for i := 0; len(text) < 3*mebibyte; i++ {
+		text = fmt.Appendf(text, "pkg%07d=%0500d\n", i, 0)
+	}
+	w := branchtest.New(t, map[string]string{"deps.lock": string(text)})
+	w.Configure(&pb.Config{Policy: rules})
+	return &cachedRope{w, rope.New(text)}
+}
+
+func (w *cachedRope) At(version uint64) branch.Snapshot {
+	return ropeSnapshot{w.Workspace.At(version), w}
+}
+
+func (w *cachedRope) branch(t *testing.T, options branch.Options) *branch.Branch {
+	options.Version = 1
+	b := branch.New(t.Context(), w, options)
+	t.Cleanup(b.Close)
+	return b
+}
+
+type ropeSnapshot struct {
+	branch.Snapshot
+	cache *cachedRope
+}
+
+// Lookup leaves out the content, as a store does for a large file.
+func (s ropeSnapshot) Lookup(ctx context.Context, paths []string, _ bool) ([]*pb.Entry, error) {
+	found, err := s.Snapshot.Lookup(ctx, paths, false)
+	for i := range found {
+		found[i] = found[i].CloneVT()
+		found[i].Content, found[i].HasContent = nil, false
+	}
+	return found, err
+}
+
+func (s ropeSnapshot) Rope(context.Context, string, *pb.Entry) (rope.Rope, error) {
+	s.cache.content = s.cache.content.Splice(0, 1, s.cache.content.Slice(0, 1))
+	return s.cache.content, nil
+}
+
+func TestAFileThatBranchesShareIsChargedOnce(t *testing.T) {
+	w, pool := newCachedRope(t, "a=sorted\n"), memorypool.NewPool(11*mebibyte)
+	var branches []*branch.Branch
+	for i := range 40 {
+		b := w.branch(t, branch.Options{Memory: pool.For(fmt.Sprint(i % 4))})
+		must(t, b.SetEntry("deps.lock", "pkg0000007", "1"))
+		branches = append(branches, b)
+	}
+	for _, b := range branches {
+		if used, held := pool.Used(), pool.For("3").Held(); held < 3*mebibyte || used < held || used > 5*mebibyte {
+			t.Fatalf("for a file of 3 MiB, the pool counts %d bytes, and a tenant %d", used, held)
+		}
+		b.Close()
+	}
+	if left := pool.Used() + pool.For("3").Held(); left != 0 {
+		t.Fatalf("closed branches hold %d bytes", left)
+	}
+}
+
+func TestCopiesOfASharedFileAreEachCharged(t *testing.T) {
+	w, pool := newCachedRope(t, "z=unsorted\n"), memorypool.NewPool(11*mebibyte)
+	var err error
+	for i := 0; i < 5 && err == nil; i++ {
+		err = w.branch(t, branch.Options{Memory: pool.For("red")}).SetEntry("deps.lock", "pkg0000007", "1")
+	}
+	if !errors.Is(err, syscall.ENOMEM) {
+		t.Fatalf("five copies of 3 MiB in a pool of 11 gave %v", err)
+	}
+}
+
+func TestABranchWaitsForMemory(t *testing.T) {
+	w, share := newCachedRope(t, "a=sorted\n"), memorypool.NewPool(8*mebibyte).For("red")
+	must(t, share.Take(8*mebibyte))
+	impatient := w.branch(t, branch.Options{Memory: share, AwaitMemory: func() bool { return false }})
+	if err := impatient.SetEntry("deps.lock", "b", "1"); !errors.Is(err, syscall.ENOMEM) {
+		t.Fatalf("once its wait was over, an edit gave %v", err)
+	}
+	waits := 0
+	patient := w.branch(t, branch.Options{Memory: share, AwaitMemory: func() bool {
+		if waits++; waits == 3 {
+			share.Give(4 * mebibyte)
+		}
+		return waits <= 3
+	}})
+	must(t, patient.SetEntry("deps.lock", "b", "1"))
+	if _, err := patient.ReadFile("deps.lock"); !errors.Is(err, syscall.ENOMEM) || waits != 3 {
+		t.Fatalf("a branch that holds memory got %v after %d more waits", err, waits-3)
 	}
 }

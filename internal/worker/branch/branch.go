@@ -73,6 +73,8 @@ type Options struct {
 	Guard   Guard
 	// Memory bounds what all the tenant's branches hold together.
 	Memory memorypool.Share
+	// AwaitMemory, if set, lets a moment pass after Memory has refused, and reports whether to ask again.
+	AwaitMemory func() bool
 	// Charge, if set, hears of the CPU time spent parsing, diffing and merging.
 	Charge func(time.Duration)
 	// Searches, if set, answers searches of the snapshot.
@@ -127,7 +129,7 @@ func New(ctx context.Context, world World, options Options) *Branch {
 	now := world.Now()
 	b := &Branch{ctx: ctx, world: world, options: options, mu: world.NewLock(), started: now.UnixNano()}
 	b.rules = access.Rules{Tenant: options.Tenant, Operator: options.Operator}
-	b.space = space{world: world, limit: spaceLimit(options.Tenant), share: options.Memory}
+	b.space = space{world: world, limit: spaceLimit(options.Tenant), share: options.Memory, await: options.AwaitMemory}
 	b.guard = guardState{Guard: options.Guard, checked: now}
 	b.moveTo(options.Version)
 	b.takeHanded()

@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
 )
 
 const (
@@ -30,12 +31,16 @@ type space struct {
 	world World
 	limit int64
 	share memorypool.Share
+	await func() bool // see Options.AwaitMemory
 	// Bytes in memory: of written files, of drafts, of fetched content, and of messages and context values.
 	memory, drafts, retained, values int64
 	searches                         int64 // of their results
 	names                            int64 // of its entries
 	waiting                          int64 // that queries have afforded, and need once a store answers
 	borrowed                         int64 // from the share
+	// The drafts whose bases the pool counts, and the size of those bases.
+	shared      map[*merge.Draft]bool
+	sharedBytes int64
 
 	spill  Spill
 	blocks int64   // how many the spill file has
@@ -60,7 +65,7 @@ func (s *space) fitsDraft(size int64) bool {
 func (s *space) chargeDraft(more int64) error {
 	err := cmp.Or(s.check(more), withErrno(limits.Check("the size of typed edits", s.drafts+more, draftMemory), syscall.ENOSPC))
 	if err == nil {
-		err = s.afford(more)
+		err = s.need(more)
 	}
 	if err == nil {
 		s.drafts += more
@@ -84,6 +89,9 @@ func (s *space) allocate() (offset int64, err error) {
 }
 
 func (s *space) close() {
+	for draft := range s.shared {
+		s.dropBase(draft)
+	}
 	s.share.Give(s.borrowed)
 	s.share, s.borrowed = memorypool.Share{}, 0
 	if s.spill != nil {

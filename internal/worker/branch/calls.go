@@ -17,7 +17,7 @@ func (b *Branch) checkReply(what string, size int64) error {
 	if err := limits.Check(what, size, batchBytes); err != nil {
 		return withErrno(err, syscall.EFBIG)
 	}
-	return b.space.afford(size)
+	return b.space.need(size)
 }
 
 // findTyped is find for typed calls, to which a directory with no file under it does not exist.
@@ -72,7 +72,7 @@ func (b *Branch) content(e *entry) ([]byte, error) {
 		return b.readOrigin(b.originOf(e), 0, int(e.base.Size))
 	}
 	f := b.fileOf(e)
-	if err := b.space.afford(f.size()); err != nil {
+	if err := b.space.need(f.size()); err != nil {
 		return nil, err
 	}
 	return b.readAll(f)

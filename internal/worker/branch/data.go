@@ -55,7 +55,7 @@ func (d *data) add(kind string, m *pb.Mutation) error {
 	if err != nil {
 		return withErrno(err, syscall.EFBIG)
 	}
-	if err := d.space.afford(size); err != nil {
+	if err := d.space.need(size); err != nil {
 		return err
 	}
 	if d.byName == nil {

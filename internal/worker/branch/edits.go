@@ -93,6 +93,7 @@ func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 	}
 	b.empty(f)
 	f.draft, f.draftFor, f.draftBytes = draft, f.entry, size
+	b.space.shareBase(draft)
 	return draft, nil
 }
 
@@ -275,6 +276,12 @@ func (b *Branch) SetEntry(path, key, value string) error {
 			}
 		}
 		defer b.parsing(draft.Content().Len())()
+		if !draft.SetsInPlace(key) {
+			if err := b.space.unshare(draft); err != nil {
+				b.dependOn(e, nil)
+				return err
+			}
+		}
 		if err := draft.SetEntry(key, []byte(value)); err != nil {
 			b.dependOn(e, nil)
 			return withErrno(err, syscall.EINVAL)

@@ -185,6 +185,7 @@ func (b *Branch) flatten(f *file, size int64) error {
 // empty drops a file's content.
 func (b *Branch) empty(f *file) {
 	f.own.cut(&b.space, 0)
+	b.space.dropBase(f.draft)
 	b.space.drafts -= f.draftBytes
 	f.origin, f.draft, f.draftBytes = origin{}, nil, 0
 }

@@ -199,7 +199,7 @@ func (b *Branch) hasPrefix(f, prefix *file) (bool, error) {
 func (b *Branch) fileFrom(blob *file) (*file, error) {
 	f := &file{mode: blob.mode, origin: blob.origin}
 	// Content that came with the lookup saves a round trip for each file, for as long as there is room to spare.
-	if size := int64(len(f.origin.stored.GetContent())); b.space.drafts+size <= draftMemory/2 && b.space.chargeDraft(size) == nil {
+	if size := int64(len(f.origin.stored.GetContent())); b.space.drafts+size <= draftMemory/2 && b.space.fitsDraft(size) && b.space.chargeDraft(size) == nil {
 		f.draftBytes = size
 	} else if f.origin.stored.GetHasContent() {
 		f.origin.stored = withoutContent(f.origin.stored)

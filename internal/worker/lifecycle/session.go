@@ -60,6 +60,8 @@ type session struct {
 	unheard    atomic.Bool // the branch has started again, and the agent does not know
 	began      uint32      // the attempt in which the agent started
 
+	memoryPolls atomic.Int64 // calls of awaitMemory
+
 	start      start
 	deliveries deliveries
 	// steering is held by a refresh, and by an open branch's commit, which may come at the same time.
@@ -94,6 +96,7 @@ func (r *Run) play() error {
 		r.counted = map[keys.Key]struct{}{}
 	}
 	options.Guard, options.Counted = s.guard(), r.counted
+	options.AwaitMemory = s.awaitMemory
 	options.Resumes = r.nextSnapshot() != ""
 	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
 	defer s.branch.Close()

@@ -10,12 +10,14 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
-// A Pool counts bytes. It allocates nothing, and is safe for concurrent use.
+// A Pool counts bytes. It allocates none of them, and is safe for concurrent use.
 type Pool struct {
-	size int64
+	size  int64
+	ropes ropes
 
 	mu    sync.Mutex
 	total int64
@@ -23,7 +25,9 @@ type Pool struct {
 }
 
 // NewPool returns an empty pool.
-func NewPool(size int64) *Pool { return &Pool{size: size, held: map[string]int64{}} }
+func NewPool(size int64) *Pool {
+	return &Pool{size: size, held: map[string]int64{}, ropes: ropes{byTenant: map[string]*rope.Tally{}}}
+}
 
 // Used returns how much is taken.
 func (p *Pool) Used() int64 {
@@ -67,7 +71,7 @@ func (s Share) Take(bytes int64) error {
 		return fmt.Errorf("%w: the runs of tenant %s hold %d MiB of this worker's memory, and it has no room for %d KiB more: %w",
 			limits.ErrExceeded, s.tenant, held>>20, bytes>>10, syscall.ENOMEM)
 	}
-	p.held[s.tenant], p.total = held+bytes, p.total+bytes
+	p.add(s.tenant, bytes, bytes)
 	return nil
 }
 
@@ -79,8 +83,15 @@ func (s Share) Give(bytes int64) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.total -= bytes
-	if p.held[s.tenant] -= bytes; p.held[s.tenant] == 0 {
-		delete(p.held, s.tenant)
+	p.add(s.tenant, -bytes, -bytes)
+}
+
+// CouldHold reports whether Take would allow some bytes once all others have been given back.
+func (s Share) CouldHold(bytes int64) bool { return s.pool == nil || bytes <= s.pool.size }
+
+func (p *Pool) add(tenant string, held, total int64) {
+	p.total += total
+	if p.held[tenant] += held; p.held[tenant] == 0 {
+		delete(p.held, tenant)
 	}
 }

@@ -142,10 +142,15 @@ func (d *Draft) named(names []string) []string {
 	return names
 }
 
+// SetsInPlace reports whether SetEntry would leave the rest of the content where it is. Otherwise it copies all of it.
+func (d *Draft) SetsInPlace(key string) bool {
+	return format.Named(d.rule.Format).Name == KeyValue && d.findsAtOnce(key)
+}
+
 // SetEntry inserts or replaces a key. An error changes nothing and is a read of the whole file.
 func (d *Draft) SetEntry(key string, value []byte) error {
 	f := format.Named(d.rule.Format)
-	if f.Name == KeyValue && d.findsAtOnce(key) {
+	if d.SetsInPlace(key) {
 		if err := format.CheckPair(key, string(value)); err != nil {
 			return err
 		}
