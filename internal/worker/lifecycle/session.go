@@ -163,12 +163,19 @@ func (s *session) enterSlot() (version uint64, err error) {
 	return max(attempt.head, response.GetHead()), err // a deposed leader may answer a check as of an older version
 }
 
+// A run that may hold keys reports its wait often. One that has yet to start is in nobody's way, and there may be a
+// million of those. The sequencer gives them ten minutes.
+const holderReports, backlogReports = 20 * time.Second, 5 * time.Minute
+
 // reportWait tells the sequencer now and then that the attempt has not started, until the result is called.
-// It would otherwise take the attempt for one that has outrun its time limit.
+// It would otherwise take the attempt for one that has outrun its time limit, and let others go on waiting for it.
 func (s *session) reportWait() (entered func()) {
-	const period = 20 * time.Second
 	if !s.NeedsSandbox() {
 		return func() {}
+	}
+	period := holderReports
+	if hadBranch := s.branch != nil || s.counted != nil || s.request.Move != nil; !hadBranch && !s.attempt.Load().holds() {
+		period = backlogReports
 	}
 	var over atomic.Bool
 	var report func()

@@ -181,7 +181,8 @@ func (w *watch) tick() {
 	if protect {
 		w.protected = s.attempt.Load().Attempt
 	}
-	poll := look && (w.invalidated || now.Sub(w.polled) >= subscribedPolls)
+	invalidated := w.invalidated
+	poll := look && (invalidated || now.Sub(w.polled) >= subscribedPolls)
 	if poll {
 		w.polled = now
 	}
@@ -196,6 +197,8 @@ func (w *watch) tick() {
 	switch {
 	case expired:
 		s.stop(w.timeoutEnding())
+	case poll && invalidated && s.host.Invalidations != nil:
+		w.pollAndRenew()
 	case poll:
 		s.poll()
 	case look:
@@ -205,6 +208,16 @@ func (w *watch) tick() {
 		w.mu.Lock()
 		w.looking = false
 		w.mu.Unlock()
+	}
+}
+
+// pollAndRenew follows an invalidation. If the branch moves, that was a false one, and the attempt need not go on polling.
+func (w *watch) pollAndRenew() {
+	s := w.session
+	before := s.branch.Version()
+	if s.poll(); s.branch.Version() > before {
+		w.renew()
+		w.subscribe()
 	}
 }
 
