@@ -25,6 +25,9 @@ func branchMemory(memory int64) int64 {
 // cacheBytes is the memory for cached entries and file content.
 func cacheBytes(memory int64) int64 { return min(2<<30, memory/5) }
 
+// A worker with this much memory free is not short of it, however much other programs have taken.
+const ampleBytes = 1 << 30
+
 // shareMemory tells admission how much memory is free, and keeps one tenant's sandboxes from taking what another's, or
 // the worker, need.
 func (w *worker) shareMemory(ctx context.Context) {
@@ -48,6 +51,7 @@ func (w *worker) shareMemory(ctx context.Context) {
 			goruntime.TrimHeap(groups.FreeBytes() / 4)
 			w.admission.SetScarce(groups.Scarce())
 		}
+		w.littleFree.Store(!failed && groups.FreeBytes() < min(groups.MemoryBytes()/16, ampleBytes))
 	}
 }
 

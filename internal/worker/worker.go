@@ -53,6 +53,7 @@ type worker struct {
 
 	branchMemory *memorypool.Pool
 	behind       atomic.Bool // new runs have to wait
+	littleFree   atomic.Bool // of its memory
 	cutOff       atomic.Bool // from some shard
 
 	mu       sync.Mutex
@@ -184,6 +185,7 @@ func (w *worker) tickAdmission(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			w.shareCPU()
+			w.admission.SetShort(w.littleFree.Load() || goruntime.HeapIsTight())
 			w.admission.Tick()
 			w.behind.Store(w.admission.Load().Behind)
 		case <-ctx.Done():

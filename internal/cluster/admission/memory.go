@@ -25,6 +25,7 @@ type memory struct {
 	total   float64
 	claimed float64
 	scarce  bool
+	short   bool // see SetShort
 }
 
 // A memoryAccount is about one tenant's sandboxes.

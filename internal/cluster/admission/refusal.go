@@ -58,6 +58,8 @@ func (c *Controller) overShare(q *queue) *pb.Refusal {
 		refusal.Quota = api.QuotaSandboxes
 		refusal.Detail = fmt.Sprintf("tenant %s has %d runs of about %.0f MiB on one worker, which has no memory for more",
 			l.tenant, q.placed, c.expectedBytes(l)/(1<<20))
+	case !c.mayAddRun(l):
+		refusal.Detail = fmt.Sprintf("tenant %s has %d live runs on one worker, which is short of memory", l.tenant, l.tickets)
 	default:
 		refusal.Detail = fmt.Sprintf("the cluster is saturated, and tenant %s asks for more than its share", l.tenant)
 	}

@@ -37,7 +37,7 @@ func (c *Controller) Report() (demands []*pb.Demand) {
 type Load struct {
 	// Queued counts the runs that have yet to be accepted, and Commits those that wait for their turn to commit.
 	Queued, Commits int
-	// Behind says that some run has waited through a whole tick or has no room, or that slow calls have shrunk the window.
+	// Behind says that some run has waited through a whole tick or has no room, that memory is short, or that slow calls have shrunk the window.
 	Behind bool
 	// Window is how many runs each gate lets in, and InWindow how many the fuller one has.
 	Window, InWindow  int
@@ -54,7 +54,7 @@ func (c *Controller) Load() Load {
 	load := Load{
 		Commits: c.gates[commits].waiting, Window: int(c.window.size),
 		InWindow: max(c.gates[starts].inside, c.gates[commits].inside),
-		Behind:   c.window.size < c.window.most,
+		Behind:   c.window.size < c.window.most || c.memory.short,
 	}
 	for kind, places := range [...]*Places{inline: &load.Inline, sandboxes: &load.Sandboxes} {
 		places.Running = c.pools[kind].used
