@@ -77,3 +77,27 @@ There are 28 rules and 69 named constants, against aims of 15 and 50. The rules 
 - **The leader, 9 and 17.** Reserving by loss, outranking, floods, tolerance, a share at stake, a stalled tenant, tenants that wait alike, holding for too long, pacing commits.
 
 Sleepers are still paced. Serving a tenant's woken runs in order would replace that, and should help after faults. It needs a CPU group for each sandbox.
+
+## The known cases, and their trials
+
+**No scheduler can keep** 80% for work that is not ready, unless it idles the other tenants. Runs that sleep in every sandbox land no faster than sandboxes come free.
+A run that thinks first is owed CPU before it asks for any. A long reader cannot land while another tenant keeps rewriting its files. Nobody knows of the runs at a gateway that is cut off.
+And if the scarcer resource changes within a window, one of two floods is short though each had half throughout. The judge counts all of these as misses.
+
+The model `go run ./internal/check/sharemodel -seeds 200 -from 573001` plays hostile floods and faults on clusters of 2 to 8 cores. There, 105 mixes have a short window, and in 28 a tenant that never floods has one, at a goodput of 60%.
+Shares are known to fall short in these cases. Each figure is of one trial, and is no lower bound. Those of the audit and `chaos` were matched to a case by their load and time, and not traced.
+
+| who falls short | when | share | shown by |
+| --- | --- | ---: | --- |
+| any tenant with a backlog | sandboxes are the limit, and runs sleep in them | 41% | `faults/run sleeping-runs-short-share` |
+| a flood | its runs compute for seconds, on a few cores | 20% | [the audit's](../internal/check/audit/README.md) `cpu`, with no fault |
+| a tenant with few runs | they compute for seconds beside a flood | 71% | `sharemodel -mix builds -seeds 12 -from 573001` |
+| a flood | it lands far fewer commits for its CPU than another, and its CPU dips under 95% of its share | 18% | `sharemodel -from 15 -faults=false` |
+| a flood | each of its runs reserves hundreds of files that others write | 54% | `sharemodel -from 27 -flood reservations -faults=false` |
+| long readers | a flood keeps rewriting their files | 65% | `sharemodel -from 17 -flood hot-writer -faults=false` |
+| any of 40 tenants | all are over their shares, and their runs sleep for seconds | 59% | `sharemodel -mix crowd -seeds 9 -from 573001` |
+| a tenant with few runs | its wide runs reserve or rewrite files that another tenant keeps changing | 0% | the audit's `full`, with no fault |
+| any tenant | a window ends just after a fault | 35% | the audit's `basic`, after a blackout |
+| any tenant | its runs wait at a gateway that is paused, cut off or being replaced | 3% | 0.3's `chaos --seed 8412` on eight cores, after a gateway was muted and a worker's link delayed |
+| any tenant | its commits are parked for minutes behind agents that rerun | 66% | `bench coding-agents --scale 0.05 --pace 0.05 --duration 150s --seed 7110 --agents inline` |
+| a small tenant | workers have room, and reservations hold up a few of its commits, or hold up the holder's tenant as much. No holder is aborted for those | 15% | `loadmodel -mixes 1 -seed 81001 -scale 0.03 -duration 3m -shares` |
