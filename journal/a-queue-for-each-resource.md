@@ -135,3 +135,22 @@ On real processes, `noisy-tenant` at `--rate 150` had no short window in nine va
 `commit-path` landed 2,736 and 2,212 commits a second with 256 and 4,096 agents, and 0.3 beside it 2,348 and 1,883. The leader had changed too.
 With 40 tenants, a tenfold flood, and the leader and a worker killed, the kept code had none of 310 saturated windows short, and 84% at worst, in one trial. Nor had it any of 255 with no fault, on another seed.
 The codemod over 100 packages then took 33.8 s at once, 31.0 s four at a time, and 31.7 s two at a time.
+
+## The finer rules
+
+[The manual](../docs/tenants.md#shares) says what a tenant sees. These are the rules and thresholds behind it.
+
+| resource | how it is shared |
+| --- | --- |
+| CPU | By weight. A tenant is charged for its agents, and for the reads and commits that they cause. One that has had less than its share goes first. So does one that uses little of the whole cluster, however much it uses of this worker |
+| commits | By [cost](../docs/ledger.md#cost). While the stores or the sequencers answer slowly, finished attempts wait their turn at the worker. One that holds reservations does not |
+| starts | By the reads and calls that a tenant's runs cause. They wait only while the cluster answers slowly |
+| sandboxes | Any tenant may fill `--slots`. One then starts [beyond that](../docs/limits.md#on-one-worker) if it holds less than its part, or gets less CPU or fewer commits for its weight than another tenant |
+| memory | A run starts when there is room for what its tenant's runs have lately needed. See [sandbox.md](../docs/sandbox.md#limits) |
+
+- **Extra sandboxes** go up to three times `--slots`, or what the limit on open files has room for, and are at least a tenth of all. A tenant that takes them because it gets less than another leaves every tenant its part.
+- **Extra turns** are [described above](#extra-turns). The oldest run gets a turn between two that overtake. A run that sleeps does not count as keeping a core busy.
+- **Reserving from the first abort** starts when a tenant loses attempts to others 30 points in 100 more often than the winner does.
+- **A refusal for `share`** has three causes. Runs have queued for over 10 s, in a queue that still grows and is the longest of its kind for its weight. Or they have queued for a minute.
+  Or the queue holds 2,048 runs, and more than 10 s of work. For a tenant that has its part of the sandboxes, or of the 50,000 inline places, 32 runs or twice that part are enough, whichever is more.
+- **`--max-bytes`** counts each receipt's bytes past 4 KiB.
