@@ -114,3 +114,44 @@ Each is planted from the simulator's side of the real code's ports, and must be 
 | a cache that is not told of changes | stores leave the paths out of their replies | the same |
 | ignoring searches | they are dropped from a commit | a tool did not land what it does alone |
 | ignoring a check's reads | one file is dropped from a commit's reads | a check did not pass on what landed |
+
+## Every fault and check
+
+[The manual](../docs/simulation.md) has the outline.
+
+| real code | replaced by the simulator |
+| --- | --- |
+| sequencer core with its screening, sealing and indexing as steps that lag; Raft, the rejoin rule, the log's files | sockets, TLS and the transport of calls |
+| ledger: validation, merged edits, reservations, leases, fences, shard moves, imports; a node's registration | a node's timers and search for the leader |
+| store replica on Pebble: apply, read, stage, rebuild, collect, scrub | the store's loops |
+| the stores' client, with its caches, hedging and staging; searches | connections to the stores |
+| admission and its meter, run lifecycle, branch, merge rules, checks, repairs, refresh, snapshots, scripted agent | sandboxes, the kernel's side of the mount, and CPU |
+| the gateway's loop for a run and a refusal (`dispatch`); the durable queue | its quotas, placement, notices of stale reads, imports and handlers for operators; the client library |
+
+A seed's stores may share hosts or zones. It has 2 gateways, 4 to 256 sandboxes a worker, and 1 to 12 shards. Some agents repair or refresh, and the rest run again.
+A *tool* stands for a program in a sandbox: it makes the mount's calls, searches, and may have checks.
+
+| faults | |
+| --- | --- |
+| process | kill, once or in a loop; a pause of up to 45 s, a planned restart of the leader, SIGTERM to a worker, a clock jump of up to an hour |
+| power | on one node, on all at once, or in the middle of a write; unsynced sectors survive at random |
+| network | partitions, one-way ones too; loss; duplicates; delay of up to 3 s, which reorders; in half the seeds, calls of every kind that arrive, or arrive again, up to 45 s late |
+| disk | slow, hung under a store, full, a failed sync; a flipped bit, a cut or deleted file; empty; an old copy; bits that rot under a running store; a store that sets its data aside |
+| operator | pausing and resuming a tenant, changing the history kept, killing a run or a tenant, each through gateways that may fail |
+| membership | the loss of a zone; a store added and another drained; a sequencer added and another removed |
+| an 800-file commit | power fails at one of six steps from staging to the receipt: where the step is, elsewhere, or everywhere |
+
+Synced data is lost on one sequencer in a seed, and on one store at a time, any number of times. Another store's turn comes only once
+the last has healed and every replica has caught up.
+
+Pebble compacts in the background, so
+its files get only the faults that do not depend on their layout: losing what was not synced, and losing everything.
+
+| when | check |
+| --- | --- |
+| after every event | no two sequencers, or lives of one, commit different entries; no run gets two receipts; only a run's latest attempt commits; no committed body is missing from every store; no name goes back to an earlier incarnation; no shard goes to fewer hosts; nothing panics |
+| after a tool commits | run again alone on the version before, it is shown the same and leaves the same files. Its last check read what landed |
+| for a campaign | no run starts before its predecessor has committed; its status agrees with its receipts; a backup counts exactly the runs that had landed at its version |
+| once healed | every run ends, queued ones too, a new run commits, admission has every place back, and every node catches up |
+| at the end | the benchmark's [checker](../docs/benchmarks.md) replays the history: every read was current, versions follow real time, sampled snapshots are prefixes, no receipt changed, no run lost more than five times. Each of a shard's three replicas must equal the replay. No refused run exists. Each order took effect between its sending and its answer |
+| last | the log is replayed on one thread: every sequencer's snapshots equal that replay's, every commit is valid by a plain map, the chain of hashes holds, and no reply named a version before it was committed |
