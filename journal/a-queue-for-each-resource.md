@@ -154,3 +154,5 @@ The codemod over 100 packages then took 33.8 s at once, 31.0 s four at a time, a
 - **A refusal for `share`** has three causes. Runs have queued for over 10 s, in a queue that still grows and is the longest of its kind for its weight. Or they have queued for a minute.
   Or the queue holds 2,048 runs, and more than 10 s of work. For a tenant that has its part of the sandboxes, or of the 50,000 inline places, 32 runs or twice that part are enough, whichever is more.
 - **`--max-bytes`** counts each receipt's bytes past 4 KiB.
+
+A gateway still reads a request that is past one of its tenant's [limits](../docs/limits.md#at-a-gateway), in case it repeats a run that was accepted. With 2,000 such calls open, or 50,000 such repeats, the answer is `unavailable`.

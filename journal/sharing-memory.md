@@ -39,3 +39,9 @@ Runs can still outgrow the worker, if they start small or each takes a fifth of 
 
 The worker looks every 10 ms while memory is nearly short, and the kernel keeps a tenant that is over its share from the last sixteenth.
 A live sandbox's cached file names count as held, since for scratch files they cannot be dropped.
+
+## Branches' memory
+
+[All branches and sockets of a worker](../docs/limits.md#on-one-worker) share an eighth of its memory, or up to a third to make 1.25 GiB. The first MiB of each is not counted, and nor is a run's output.
+The names that a branch knows count past their first 4 MiB, at 320 bytes more for each. A search's result stays there at about 128 bytes a path.
+A typed read or edit waits up to 30 s for room, unless its branch has some of that memory already. On disk, a branch's files take whole blocks of 4 KiB.
