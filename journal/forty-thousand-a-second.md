@@ -143,3 +143,6 @@ We removed the workers, restarted the hung sequencer on its own disk with `--for
 - **926 of 4,122 saturated windows were short,** the worst at 30%, in the overload.
 
 Over the whole trial, commit p99 was 5.0 s, added wait was 1.3 s at the median, and 49% of the long runs landed.
+
+**The fifth question.** Which of the causes after the cut lie in the workers and stores, and not in the leader? A tenth of the cluster has the same load on each of those, and an idle leader.
+It also says whether scale 1 meets the headline's conditions on such machines.
