@@ -146,3 +146,14 @@ Over the whole trial, commit p99 was 5.0 s, added wait was 1.3 s at the median, 
 
 **The fifth question.** Which of the causes after the cut lie in the workers and stores, and not in the leader? A tenth of the cluster has the same load on each of those, and an idle leader.
 It also says whether scale 1 meets the headline's conditions on such machines.
+
+## A tenth of it loses a zone
+
+At 0a37ac5b, 96 workers on 12 machines of 8 cores took scale 1 for six minutes (seed 9410), and lost the leader's zone for good at second 146.
+Over the whole trial **commit p99 was 78 ms and added wait 73 ms at the median,** both within the targets. Before the cut they were about 30 and 57 ms.
+The longest gap between commits was 548 ms, and 90% of the rate was back in 5 s. The remaining workers were 62% busy, and had over half of their memory free.
+So the workers and stores do not cause the fall at scale 10 by themselves.
+
+The checker found two short windows, at 78 and 79%, a minute after the cut, and nothing else. But seven runs were still live 300 s after arrivals stopped, where the model lands all in 157 s.
+
+**The sixth question.** What do those last runs wait for? The same cluster again, listing the runs and reservations while it drains.
