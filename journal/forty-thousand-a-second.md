@@ -157,3 +157,5 @@ So the workers and stores do not cause the fall at scale 10 by themselves.
 The checker found two short windows, at 78 and 79%, a minute after the cut, and nothing else. But seven runs were still live 300 s after arrivals stopped, where the model lands all in 157 s.
 
 **The sixth question.** What do those last runs wait for? The same cluster again, listing the runs and reservations while it drains.
+
+**The seventh question** is the fourth again, with less garbage at the leader, shared content charged once, and a fifth more worker machines. The run lasts ten minutes, and the leader's zone is destroyed halfway.
