@@ -59,3 +59,9 @@ Starting 200 sleeping runs on a new worker took 2.0 s, against 1.5 s. Copying Go
 Writing 500 MB took no more. Each of these is from one or two runs.
 A worker that was killed with those 200 runs was gone in 48 ms, and its volumes in 191 ms.
 Writing the two folders into the image, in place of `mkdir`, then took 5 to 20% off the CPU of the table's last row, on busy cores.
+
+## When a run is killed for space
+
+- One tenant's runs may fill two thirds of the disk's room with scratch files. Past that, the largest is killed.
+- If they use up four fifths of the room in other ways, the one that wrote the most is killed.
+- After `/cache` is trimmed, live runs keep the old one. Such a run is killed if that passes both four times the limit and 16 GiB, or passes the limit on a disk with under 2 GiB free.

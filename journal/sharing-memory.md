@@ -30,6 +30,7 @@ the sandbox's `/proc` is read-only instead.
 
 ## The rules as built
 
+Sandboxes together get seven eighths of a worker's memory and half of its process ids, and one tenant gets half of those ids.
 Tenants share a worker's memory by weight, and any may use what the others leave. A run is expected to need what its tenant's runs on that worker hold now, or lately held at their peaks.
 In a burst, each is expected to need at least 256 MiB until it stops growing. A run waits until that fits in 70% of the memory, or 85% for a tenant below its part. A tenant's first run on a worker does not wait.
 While all of a tenant's runs sleep and have stopped growing, the next may be the small one that they wait for. It gets an [extra turn](../docs/tenants.md#shares) if they leave room within 85%. Above 70%, only the newest does.
