@@ -158,4 +158,4 @@ The checker found two short windows, at 78 and 79%, a minute after the cut, and 
 
 **The sixth question.** What do those last runs wait for? The same cluster again, listing the runs and reservations while it drains.
 
-**The seventh question** is the fourth again, with less garbage at the leader, shared content charged once, and a fifth more worker machines. The run lasts ten minutes, and the leader's zone is destroyed halfway.
+**The seventh question** is the fourth again, with the two stalls mended, [workers that bear overload](an-overloaded-worker.md), and a seventh more worker machines. The run lasts ten minutes, and the leader's zone is destroyed halfway.
