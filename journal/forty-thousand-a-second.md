@@ -99,7 +99,7 @@ at 100,000 to 290,000 calls a second, and it landed about 10,000 runs a second.
 
 ## The second trial with sandboxes
 
-[The manual](../docs/performance.md#landing-agent-runs) has the cluster and the rates, of fa3422f9. [Ten times the commits](ten-times-the-commits.md) has the changes to the leader and the stores that came before it.
+This was fa3422f9 (seed 8207), with 1,008 workers on 126 machines of 8 cores. [Ten times the commits](ten-times-the-commits.md) has the changes to the leader and the stores that came before it.
 All the changes were tried together, so this trial does not say what each gained.
 
 Of the 285 seconds with commits from second 30 to the cut, 87 had a commit p99 within 100 ms, and 5 an added wait within 100 ms at the median. Three things spoiled the others.
@@ -158,4 +158,35 @@ The checker found two short windows, at 78 and 79%, a minute after the cut, and 
 
 **The sixth question.** What do those last runs wait for? The same cluster again, listing the runs and reservations while it drains.
 
+None was stuck. The last were long runs in their fourth to sixth attempts, which took turns of a minute each. In the first trial a long run took 2.7 attempts, against 2.0 in the model with no fault.
+Parked commits were released in bursts after the cut, which suggests that holders gave way for shares. We did not confirm that.
+
 **The seventh question** is the fourth again, with the two stalls mended, [workers that bear overload](an-overloaded-worker.md), and a seventh more worker machines. The run lasts ten minutes, and the leader's zone is destroyed halfway.
+
+## The third trial with sandboxes
+
+[The manual](../docs/performance.md#landing-agent-runs) has the cluster and the rates, of 6f877e46. The second trial had landed 39,329 a second before its cut and 27,983 at its end.
+
+**Latency was worse than in the second trial,** whose median second had a commit p99 of 175 ms and an added wait of 219. Here the best 15 s had 151 and 140 ms, and the median 590 and 1,100.
+We cannot say why: we destroyed the leader's machine before fetching its figures. Nothing had been done about its collector.
+
+**The fall after the cut begins with repair.** Copies began 31 s after the cut and took 20 to 60 s each. The backlog stayed level until the first ones ended.
+
+| seconds after the cut | 0 to 30 | 30 to 60 | 60 to 180 | 180 to 270 |
+| --- | ---: | ---: | ---: | ---: |
+| the busier sequencer's machine | 50% | 54% | 86 to 93% | 59 to 63% |
+| stores | 52% | 66% | 58 to 62% | 59 to 61% |
+| workers | 70% | 66% | 63 to 69% | 78 to 83% |
+
+- **The only follower was full.** In a profile, 74% of its 6.6 cores served the log to stores, and 62% was `logfeed.Parse`. A copied shard is as far behind as its copy took.
+  Only the last 256 batches are kept parsed, so the follower parsed the whole log again for each of 28 stores. With one of three sequencers gone, every commit waits for that follower.
+  The leader's deciding thread was 45 to 76% busy, so our guess that the leader was the wall was wrong.
+- **Reads of the hot files probably did not recover.** Runs that edit the lockfile or the changelog are 6% of all, and were over half of one load machine's timeouts.
+  One store stayed over 50% busy five minutes after arrivals had stopped. We took no profile of it.
+
+Neither is mended. A limit on the cores that parse would protect commits, but 28 readers need about four cores only to keep pace, so repair might never end.
+Copied shards could instead catch up from a replica, or the log could be kept already cut by shard. Five sequencers would leave more followers, which was not tried.
+
+The checker replayed 23,444,583 commits and compared 20,455,238 files. It found no wrong read, file or order, and no refused run that had landed.
+Of 23,889,251 runs that ought to land, 236,096 were refused, 154,787 reached their time limit, 53,784 were killed when the drain ended, and one got no receipt in time. None failed for memory or ended `worker_lost`.
+It reported short shares, the worst at 75%, and interruptions that the listed faults do not explain.
