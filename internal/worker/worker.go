@@ -52,9 +52,9 @@ type worker struct {
 	serving   context.Context // ends when the worker is told to stop
 
 	branchMemory *memorypool.Pool
-	behind       atomic.Bool // new runs have to wait
-	littleFree   atomic.Bool // of its memory
-	cutOff       atomic.Bool // from some shard
+	behind       atomic.Bool  // new runs have to wait
+	littleFree   atomic.Bool  // of its memory
+	reach        atomic.Int32 // a storeclient.Reach
 
 	mu       sync.Mutex
 	runs     map[string]*liveRun
@@ -126,7 +126,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	go w.shareMemory(linked)
 	go w.evictImages(linked)
 	go w.tickAdmission(linked)
-	go files.WatchReach(linked, w.cutOff.Store)
+	go files.WatchReach(linked, func(reach storeclient.Reach) { w.reach.Store(int32(reach)) })
 
 	<-ctx.Done()
 	w.mu.Lock()
@@ -160,7 +160,8 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	if err := w.runner.Unusable(); err != nil {
 		beat.Problem = "it cannot make sandboxes: " + err.Error()
 	}
-	if w.cutOff.Load() {
+	reach := storeclient.Reach(w.reach.Load())
+	if beat.InDoubt = reach == storeclient.InDoubt; reach == storeclient.CutOff {
 		beat.Problem = "it cannot reach a majority of some shard's stores, though they are up"
 	}
 	select {

@@ -2,38 +2,91 @@ package storeclient
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// cutOffLooks is how many looks, a second apart, must agree. The leader takes less time to report a store that is really down.
-const cutOffLooks = 8
+const (
+	// cutOffLooks is how many looks, a second apart, must agree. The leader takes less time to report a store that is really down.
+	cutOffLooks = 8
+	// Each store is probed once in so many looks, so that an idle node is in doubt before a busy one says that it is cut off.
+	looksPerProbe = cutOffLooks / 2
+)
 
-// WatchReach reports each second, until ctx ends, whether this node is cut off from a shard that the leader still hears from.
-func (c *Client) WatchReach(ctx context.Context, report func(cutOff bool)) {
+// Reach is what a node knows of its way to the shards that the leader still hears from.
+type Reach int32
+
+const (
+	// InDoubt is a node that has yet to hear from enough stores, or has only just lost them.
+	InDoubt Reach = iota
+	// Reaching is a node that enough stores of every shard answer.
+	Reaching
+	// CutOff is a node that some shard has not answered for a while.
+	CutOff
+)
+
+// WatchReach reports the node's Reach each second, until ctx ends.
+func (c *Client) WatchReach(ctx context.Context, report func(Reach)) {
+	var answered sync.Map // the stores that ever have
+	unrefuted := func(s *store) bool { return !s.wire.Silent() }
+	proven := func(s *store) bool {
+		_, has := answered.Load(s)
+		return has && unrefuted(s)
+	}
 	for look, agreeing := c.phase, 0; c.runtime.Sleep(ctx, time.Second); look++ {
 		r := c.currentRoutes()
 		if len(r.groups) == 0 {
 			continue
 		}
-		for _, s := range r.groups[look%len(r.groups)].stores { // only a call shows silence, and an idle node makes none
-			send(storeapi.State, s.wire, &pb.StateRequest{}, func(*pb.ShardState, error) {})
+		for s := range r.holders() { // only a call shows silence, and an idle node makes none
+			if !proven(s) || (look+s.number)%looksPerProbe == 0 {
+				send(storeapi.State, s.wire, &pb.StateRequest{}, func(_ *pb.ShardState, err error) {
+					if _, refused := errors.AsType[rpc.RemoteError](err); err == nil || refused {
+						answered.Store(s, true)
+					}
+				})
+			}
 		}
-		if agreeing++; !slices.ContainsFunc(r.groups, r.outOfReach) {
+		if agreeing++; !r.missesShard(unrefuted) {
 			agreeing = 0
 		}
-		report(agreeing >= cutOffLooks)
+		switch {
+		case agreeing >= cutOffLooks:
+			report(CutOff)
+		case r.missesShard(proven):
+			report(InDoubt)
+		default:
+			report(Reaching)
+		}
 	}
 }
 
+// holders returns the stores that have a shard.
+func (r *routes) holders() map[*store]bool {
+	holders := map[*store]bool{}
+	for _, g := range r.groups {
+		for _, s := range g.stores {
+			holders[s] = true
+		}
+	}
+	return holders
+}
+
+func (r *routes) missesShard(answers func(*store) bool) bool {
+	return slices.ContainsFunc(r.groups, func(g *group) bool { return r.outOfReach(g, answers) })
+}
+
 // outOfReach reports whether too few of a group's replicas answer to stage a body, though enough of them are up.
-func (r *routes) outOfReach(g *group) bool {
+func (r *routes) outOfReach(g *group, answers func(*store) bool) bool {
 	answering, up := 0, 0
 	for _, s := range g.stores[:g.replicas] {
-		if !s.wire.Silent() {
+		if answers(s) {
 			answering++
 		}
 	}

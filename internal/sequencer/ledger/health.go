@@ -74,7 +74,7 @@ func (nm *nodeManager) observe(node *pb.Node, o health.Observation) health.Obser
 	case roleStore:
 		o.CanReplace = true
 	case roleWorker:
-		o.CanReplace = !node.Draining && m.heartbeat.GetReady() && !m.heartbeat.GetDiskLow()
+		o.CanReplace = !node.Draining && m.heartbeat.GetReady() && !m.heartbeat.GetDiskLow() && !m.heartbeat.GetInDoubt()
 	}
 	return o
 }

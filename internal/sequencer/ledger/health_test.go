@@ -120,6 +120,20 @@ func TestAStuckWorkerLosesItsRunsOnlyToASoundOne(t *testing.T) {
 	same(t, c.ends["a"] != nil, true)
 }
 
+func TestAWorkerThatHasReachedNoStoreReplacesNobody(t *testing.T) {
+	c := newCluster(t, Options{})
+	stuck := c.beatOf("w")
+	c.start("a")
+	stuck.Ready, stuck.Problem, stuck.Stuck = true, "it cannot stage", true
+	joiner := c.boot("x", roleWorker, 2)
+	joiner.Ready, joiner.InDoubt = true, true
+	c.pass(time.Minute)
+	same(t, c.stalled(), "w")
+	joiner.InDoubt = false
+	c.pass(3 * time.Second)
+	same(t, c.stalled(), "w*")
+}
+
 func TestAWorkerThatKeepsCrashingIsExcludedUntilItStops(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.boot("x", roleWorker, 2).Ready = true

@@ -2337,7 +2337,9 @@ type Heartbeat struct {
 	// Why the node can make no progress, as far as it can tell by itself. The text stays the same while the cause does.
 	Problem string `protobuf:"bytes,90,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The tag that came with the node's configuration, if any. It allows a delta from that.
-	ConfigTag     uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
+	ConfigTag uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
+	// A worker cannot tell yet whether it reaches the stores, so no other is given up for its sake.
+	InDoubt       bool `protobuf:"varint,230,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2496,6 +2498,13 @@ func (x *Heartbeat) GetConfigTag() uint64 {
 		return x.ConfigTag
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
@@ -3405,7 +3414,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xdf\x04\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xfb\x04\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -3426,7 +3435,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\bstopping\x18( \x01(\bR\bstopping\x12\x18\n" +
 	"\aproblem\x18Z \x01(\tR\aproblem\x12\x1e\n" +
 	"\n" +
-	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\"{\n" +
+	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12\x1a\n" +
+	"\bin_doubt\x18\xe6\x01 \x01(\bR\ainDoubt\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +
