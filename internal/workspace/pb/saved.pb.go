@@ -190,7 +190,12 @@ type SavedRepository struct {
 	Cone       []string                  `protobuf:"bytes,4,rep,name=cone,proto3" json:"cone,omitempty"`
 	Superseded [][]byte                  `protobuf:"bytes,5,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	// The prefixes that the tenant could read, so all that the repository may name.
-	Readable      []string `protobuf:"bytes,6,rep,name=readable,proto3" json:"readable,omitempty"`
+	Readable []string `protobuf:"bytes,6,rep,name=readable,proto3" json:"readable,omitempty"`
+	// The version whose files each superseded object has. One that is missing is 0.
+	SupersededAt []uint64 `protobuf:"varint,7,rep,packed,name=superseded_at,json=supersededAt,proto3" json:"superseded_at,omitempty"`
+	// The prefixes that its trees show, or if there are none, the readable ones. The name is part of the trees' ids.
+	View          []string `protobuf:"bytes,8,rep,name=view,proto3" json:"view,omitempty"`
+	Name          string   `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +270,27 @@ func (x *SavedRepository) GetReadable() []string {
 		return x.Readable
 	}
 	return nil
+}
+
+func (x *SavedRepository) GetSupersededAt() []uint64 {
+	if x != nil {
+		return x.SupersededAt
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetView() []string {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // SavedBranch is all that a branch has read and changed. The fields are those of package branch.
@@ -1350,7 +1376,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
 	"repository\x18\x8d\x01 \x01(\v2#.branchyard.cluster.SavedRepositoryR\n" +
 	"repository\x121\n" +
-	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\"\xeb\x02\n" +
+	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\"\xb8\x03\n" +
 	"\x0fSavedRepository\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +
@@ -1359,7 +1385,10 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x05 \x03(\fR\n" +
 	"superseded\x12\x1a\n" +
-	"\breadable\x18\x06 \x03(\tR\breadable\x1a\x99\x01\n" +
+	"\breadable\x18\x06 \x03(\tR\breadable\x12#\n" +
+	"\rsuperseded_at\x18\a \x03(\x04R\fsupersededAt\x12\x12\n" +
+	"\x04view\x18\b \x03(\tR\x04view\x12\x12\n" +
+	"\x04name\x18\t \x01(\tR\x04name\x1a\x99\x01\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
