@@ -1716,10 +1716,14 @@ type Move struct {
 	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Rises with each try at moving the run.
 	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// The snapshot from which it goes on.
+	// The snapshot from which it goes on, if it leaves a worker of release 0.4.
 	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The worker that is left stages no body with a higher ordinal.
-	Ordinal       uint32 `protobuf:"varint,4,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	Ordinal uint32 `protobuf:"varint,4,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// A move that has this has nothing else, so a worker of release 0.4 cannot take it.
+	Offer *MoveOffer `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
+	// The size of its MovingRun.
+	StateBytes    int64 `protobuf:"varint,6,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,6 +1786,84 @@ func (x *Move) GetOrdinal() uint32 {
 	return 0
 }
 
+func (x *Move) GetOffer() *MoveOffer {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
+func (x *Move) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+// MoveOffer invites a worker to fetch an open branch.
+type MoveOffer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker that has the branch.
+	Worker string `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Random.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Where to send FetchMove: to that worker, or to a gateway that has put its own address here.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveOffer) Reset() {
+	*x = MoveOffer{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveOffer) ProtoMessage() {}
+
+func (x *MoveOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveOffer.ProtoReflect.Descriptor instead.
+func (*MoveOffer) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MoveOffer) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *MoveOffer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MoveOffer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Reserve waits until the attempt holds more keys. The reply is OK once it does, and stale
 // then lists those among wanted and served that changed after since. If none of served is stale, the
 // attempt may move its fork to head, and it must if one of wanted is. CONFLICT means that a key
@@ -1798,7 +1880,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1892,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1905,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reserve) GetWanted() *Footprint {
@@ -1858,7 +1940,7 @@ type StageProof struct {
 
 func (x *StageProof) Reset() {
 	*x = StageProof{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1952,7 @@ func (x *StageProof) String() string {
 func (*StageProof) ProtoMessage() {}
 
 func (x *StageProof) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1965,7 @@ func (x *StageProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageProof.ProtoReflect.Descriptor instead.
 func (*StageProof) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StageProof) GetShard() uint32 {
@@ -1922,7 +2004,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2016,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2029,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Submit) GetCommit() *Commit {
@@ -2012,7 +2094,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2106,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2119,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Permit) GetReviewed() bool {
@@ -2083,7 +2165,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2177,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2190,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -2168,7 +2250,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2262,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2275,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -2245,7 +2327,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2339,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2352,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -2346,7 +2428,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2440,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2453,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -2521,7 +2603,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2615,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2628,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Demand) GetTenant() string {
@@ -2594,7 +2676,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2688,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2701,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -2682,7 +2764,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2776,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2789,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -2774,7 +2856,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2868,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2881,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 // GetRun answers OK with the live run, or ENDED if the id is not live.
@@ -2814,7 +2896,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2908,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2921,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRun) GetRun() string {
@@ -2868,7 +2950,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2962,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +2975,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -2921,7 +3003,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3015,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3028,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -2974,7 +3056,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3068,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3081,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Kill) GetRun() string {
@@ -3031,7 +3113,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3125,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3138,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -3114,7 +3196,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3208,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3221,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -3368,12 +3450,19 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\vclosed_move\x18\x04 \x01(\rR\n" +
 	"closedMove\x12*\n" +
 	"\x0epinned_version\x18\x05 \x01(\x04H\x00R\rpinnedVersion\x88\x01\x01B\x11\n" +
-	"\x0f_pinned_version\"\x8b\x01\n" +
+	"\x0f_pinned_version\"\xe1\x01\n" +
 	"\x04Move\x125\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x18\n" +
-	"\aordinal\x18\x04 \x01(\rR\aordinal\"n\n" +
+	"\aordinal\x18\x04 \x01(\rR\aordinal\x123\n" +
+	"\x05offer\x18\x05 \x01(\v2\x1d.branchyard.cluster.MoveOfferR\x05offer\x12\x1f\n" +
+	"\vstate_bytes\x18\x06 \x01(\x03R\n" +
+	"stateBytes\"M\n" +
+	"\tMoveOffer\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"n\n" +
 	"\aReserve\x125\n" +
 	"\x06wanted\x18\x01 \x01(\v2\x1d.branchyard.cluster.FootprintR\x06wanted\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
@@ -3508,7 +3597,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -3524,105 +3613,107 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Check)(nil),           // 11: branchyard.cluster.Check
 	(*Amend)(nil),           // 12: branchyard.cluster.Amend
 	(*Move)(nil),            // 13: branchyard.cluster.Move
-	(*Reserve)(nil),         // 14: branchyard.cluster.Reserve
-	(*StageProof)(nil),      // 15: branchyard.cluster.StageProof
-	(*Submit)(nil),          // 16: branchyard.cluster.Submit
-	(*Permit)(nil),          // 17: branchyard.cluster.Permit
-	(*Retry)(nil),           // 18: branchyard.cluster.Retry
-	(*Finish)(nil),          // 19: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 20: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 21: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 22: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 23: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 24: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 25: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 26: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 27: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 28: branchyard.cluster.Recall
-	(*Kill)(nil),            // 29: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 30: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 31: branchyard.cluster.Configure
-	(*GetChanges)(nil),      // 32: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 33: branchyard.v1.Receipt
-	(*Config)(nil),          // 34: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 35: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 36: branchyard.v1.Reservation
-	(*Changes)(nil),         // 37: branchyard.cluster.Changes
-	(*Entry)(nil),           // 38: branchyard.cluster.Entry
-	(*Commit)(nil),          // 39: branchyard.cluster.Commit
-	(*Body)(nil),            // 40: branchyard.cluster.Body
-	(*Searched)(nil),        // 41: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 42: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 43: branchyard.cluster.Mutation
-	(*Node)(nil),            // 44: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 45: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 46: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 47: branchyard.v1.Image
+	(*MoveOffer)(nil),       // 14: branchyard.cluster.MoveOffer
+	(*Reserve)(nil),         // 15: branchyard.cluster.Reserve
+	(*StageProof)(nil),      // 16: branchyard.cluster.StageProof
+	(*Submit)(nil),          // 17: branchyard.cluster.Submit
+	(*Permit)(nil),          // 18: branchyard.cluster.Permit
+	(*Retry)(nil),           // 19: branchyard.cluster.Retry
+	(*Finish)(nil),          // 20: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 21: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 22: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 23: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 24: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 25: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 26: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 27: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 28: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 29: branchyard.cluster.Recall
+	(*Kill)(nil),            // 30: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 31: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 32: branchyard.cluster.Configure
+	(*GetChanges)(nil),      // 33: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 34: branchyard.v1.Receipt
+	(*Config)(nil),          // 35: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 36: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 37: branchyard.v1.Reservation
+	(*Changes)(nil),         // 38: branchyard.cluster.Changes
+	(*Entry)(nil),           // 39: branchyard.cluster.Entry
+	(*Commit)(nil),          // 40: branchyard.cluster.Commit
+	(*Body)(nil),            // 41: branchyard.cluster.Body
+	(*Searched)(nil),        // 42: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 43: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 44: branchyard.cluster.Mutation
+	(*Node)(nil),            // 45: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 46: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 47: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 48: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
 	3,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
 	9,  // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
 	11, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
-	14, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
-	16, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	18, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	19, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	20, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	21, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	25, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	26, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	29, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	30, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	31, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	28, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	27, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	32, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	15, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
+	17, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
+	19, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	20, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	21, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	22, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	26, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	27, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	30, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	31, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	32, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	29, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	28, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	33, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
 	6,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
 	7,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	33, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	34, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	34, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	35, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	36, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	21, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	24, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	37, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	35, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	36, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	37, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	22, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	25, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	38, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
 	5,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	38, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	33, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	39, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	34, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
 	13, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
 	12, // 33: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
 	2,  // 34: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
-	10, // 35: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	39, // 36: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	33, // 37: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	40, // 38: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	15, // 39: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	41, // 40: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	17, // 41: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	42, // 42: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	10, // 43: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	33, // 44: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	40, // 45: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	40, // 46: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	15, // 47: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	43, // 48: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	15, // 49: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	44, // 50: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	23, // 51: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	24, // 52: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	22, // 53: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	45, // 54: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	45, // 55: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	46, // 56: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	47, // 57: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	14, // 35: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
+	10, // 36: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	40, // 37: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	34, // 38: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	41, // 39: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	16, // 40: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	42, // 41: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	18, // 42: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	43, // 43: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	10, // 44: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	34, // 45: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	41, // 46: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	41, // 47: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	16, // 48: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	44, // 49: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	16, // 50: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	45, // 51: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	24, // 52: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	25, // 53: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	23, // 54: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	46, // 55: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	46, // 56: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	47, // 57: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	48, // 58: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -3654,14 +3745,14 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_GetChanges)(nil),
 	}
 	file_branchyard_cluster_sequencer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[30].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
