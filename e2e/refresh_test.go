@@ -156,25 +156,20 @@ func TestRefresh(t *testing.T) {
 		b.commit(0)
 	})
 
-	t.Run("is answered by a gateway, and still shows the head", func(t *testing.T) {
+	t.Run("shows the head when nothing is stale", func(t *testing.T) {
 		c := c.with(t)
-		answered := func() (sum float64) {
-			for _, gateway := range c.withRole("gateway") {
-				sum += c.metric(gateway, "branchyard_gateway_refreshes_answered_total")
-			}
-			return sum
-		}
 		c.put("seen", "0\n", "unseen", "0\n")
 		b := c.open()
 		b.exec("cat seen")
 		c.put("seen", "1\n")
 		contains(t, b.refresh(), "+1\n")
-		before := answered()
 		c.sh("echo 1 > unseen; branchyard context put unseen 1", "-m", "Unseen")
 		b.prints("1\n1", b.script("branchyard refresh; cat unseen; branchyard context get unseen | tr -d '\\n'")...)
 		c.sh("touch later", "-m", "Later")
 		contains(t, c.ok(b.script("branchyard refresh; git log -1 --oneline")...), "Later")
-		eventually(t, "a gateway answers", func() bool { return b.refresh() == "" && answered() > before })
+		if got := b.refresh(); got != "" {
+			t.Errorf("it printed %q", got)
+		}
 		b.commit(0)
 	})
 

@@ -17,17 +17,8 @@ func (g *gateway) serveInvalidations(ctx context.Context) {
 			reply(invalidations, nil)
 		})
 	})
-	follower := invalidation.NewFollower(index, func(ctx context.Context, next *pb.GetChanges) *pb.Response {
+	go index.Follow(ctx, func(ctx context.Context, next *pb.GetChanges) *pb.Response {
 		response, _ := g.ask(ctx, &pb.Request{Call: &pb.Request_GetChanges{GetChanges: next}}) // nil stands for any error
 		return response
 	})
-	invalidation.Screen.HandleAsync(g.node.Server, func(call *pb.Subscription, reply func(*pb.Screened, error)) {
-		follower.Screen(call, func(screened *pb.Screened) {
-			if screened.Unchanged {
-				g.metrics.screened.Inc()
-			}
-			reply(screened, nil)
-		})
-	})
-	go follower.Run(ctx)
 }

@@ -14,7 +14,6 @@ type metrics struct {
 	importedFiles prometheus.Counter
 	relayed       prometheus.Counter
 	invalidations prometheus.Counter
-	screened      prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -33,9 +32,6 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		}),
 		importedFiles: with.NewCounter(prometheus.CounterOpts{Name: "imported_files_total", Help: "Paths changed by imports that committed."}),
 		invalidations: with.NewCounter(prometheus.CounterOpts{Name: "invalidations_total", Help: "Attempts that were told of a change under them."}),
-		screened: with.NewCounter(prometheus.CounterOpts{
-			Name: "refreshes_answered_total", Help: "Refreshes that found nothing stale, and so did not ask the leader.",
-		}),
-		relayed: with.NewCounter(prometheus.CounterOpts{Name: "relayed_total", Help: "Workers' calls that were passed on to the leader."}),
+		relayed:       with.NewCounter(prometheus.CounterOpts{Name: "relayed_total", Help: "Workers' calls that were passed on to the leader."}),
 	}
 }

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
@@ -12,9 +11,7 @@ import (
 // until it lands. A flight with a batch lands when that entry commits in this term. One without lands when
 // a quorum confirms that this node still leads, and the flights before it have landed. Either proves that no
 // other leader had committed anything when the calls arrived.
-//
-// Most calls are checks that find nothing changed. That was as true at the last landing, so they are answered as of
-// then, without a flight. If this node no longer leads, the caller merely stays at an older version.
+// No reply goes any other way, however little it says.
 //
 // Few flights are allowed, so that under overload calls queue in the ledger, where tenants are told apart.
 const (
@@ -36,12 +33,8 @@ type term struct {
 
 	bytes      int // proposed, and not landed
 	decidedAt  time.Time
-	unfinished bool     // the last round of deciding made no flight, and left work
-	landed     position // of the last reply that a flight carried; zero before the first
+	unfinished bool // the last round of deciding made no flight, and left work
 }
-
-// A position is what a response says about the ledger as a whole.
-type position struct{ index, head, configEpoch uint64 }
 
 type flight struct {
 	index    uint64   // of its batch, or else of the entry before it
@@ -67,7 +60,6 @@ func (c *Core) decide(now time.Time) {
 	}
 	next := &flight{index: c.group.Next()}
 	next.decided = t.leader.Decide(next.index)
-	next.decided.Replies = slices.DeleteFunc(next.decided.Replies, c.answerEarly)
 	switch {
 	case next.decided.Batch != nil:
 		c.group.Claim()
@@ -100,17 +92,6 @@ func (c *Core) propose() {
 	}
 }
 
-// answerEarly sends a reply that needs no flight, and reports whether it did.
-func (c *Core) answerEarly(reply ledger.Reply) bool {
-	at := c.term.landed
-	if !reply.Timeless || at == (position{}) {
-		return false
-	}
-	reply.Response.Index, reply.Response.Head, reply.Response.ConfigEpoch = at.index, at.head, at.configEpoch
-	c.replies = append(c.replies, reply)
-	return true
-}
-
 // settle lands the flights that it can, or gives up a term that has ended.
 func (c *Core) settle() {
 	t := c.term
@@ -128,12 +109,7 @@ func (c *Core) settle() {
 			return
 		}
 		t.flights[0], t.flights, t.bytes = nil, t.flights[1:], t.bytes-len(landed.data)
-		replies := landed.decided.Replies
-		c.replies = append(c.replies, replies...)
-		if len(replies) > 0 {
-			last := replies[len(replies)-1].Response
-			t.landed = position{last.Index, last.Head, last.ConfigEpoch}
-		}
+		c.replies = append(c.replies, landed.decided.Replies...)
 		if landed.snapshot != nil {
 			c.snapshot.captured = landed.snapshot
 		}

@@ -67,7 +67,7 @@ func (l *lone) await(answer chan *pb.Response) *pb.Response {
 	return <-answer
 }
 
-func TestOnlyACleanCheckIsAnsweredAheadOfTheLog(t *testing.T) {
+func TestNothingIsAnsweredAheadOfTheLog(t *testing.T) {
 	l, self := &lone{}, &pb.Member{Name: "only", Address: "here"}
 	l.core = must(sequencer.Open(sequencer.Config{
 		Self: self, Seeds: []*pb.Member{self}, Bootstrap: true, Life: 1, Shards: 1, FS: vfs.NewMem(), Dir: "log",
@@ -88,18 +88,23 @@ func TestOnlyACleanCheckIsAnsweredAheadOfTheLog(t *testing.T) {
 		return l.ask(&pb.Request{Tenant: api.DefaultTenant, Attempt: by, Call: &pb.Request_Submit{Submit: submit}})
 	}
 	reader, writer := start("reader"), start("writer")
-	check := func(path string) chan *pb.Response {
-		call := &pb.Request_Check{Check: &pb.Check{Keys: []keys.Key{keys.File(path)}}}
-		return l.ask(&pb.Request{Tenant: api.DefaultTenant, Attempt: reader, Call: call})
+	check := func(call *pb.Check) chan *pb.Response {
+		return l.ask(&pb.Request{Tenant: api.DefaultTenant, Attempt: reader, Call: &pb.Request_Check{Check: call}})
 	}
 	landed := l.await(write("landed", start("first")))
 
 	written := write("unsynced", writer)
-	clean, stale := check("other"), check("unsynced")
-	if len(written) > 0 || len(clean) == 0 || len(stale) > 0 {
-		t.Fatalf("before the sync, answers to the commit, the clean check and the stale one: %d, %d, %d", len(written), len(clean), len(stale))
+	clean, stale := check(&pb.Check{Keys: []keys.Key{keys.File("other")}}), check(&pb.Check{Keys: []keys.Key{keys.File("unsynced")}})
+	for what, answer := range map[string]chan *pb.Response{
+		"the commit": written, "a clean check": clean, "a stale check": stale,
+		"an amendment":      check(&pb.Check{Amend: &pb.Amend{Snapshot: "snap", SnapshotSerial: 9}}),
+		"a list of changes": l.ask(&pb.Request{Call: &pb.Request_GetChanges{GetChanges: &pb.GetChanges{}}}),
+	} {
+		if len(answer) > 0 {
+			t.Fatalf("%s was answered before the sync", what)
+		}
 	}
-	if answer := <-clean; answer.Status != pb.Response_OK || answer.Head != landed.Head || landed.Head != 1 {
+	if answer := l.await(clean); answer.Status != pb.Response_OK || answer.Head != 2 || landed.Head != 1 {
 		t.Errorf("with version %d committed, the clean check was answered %v", landed.Head, answer)
 	}
 	if answer := l.await(stale); answer.Status != pb.Response_CONFLICT || answer.Head != 2 {

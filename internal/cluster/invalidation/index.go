@@ -117,13 +117,6 @@ func (x *Index) Note(batches []*pb.Changes) {
 	}
 }
 
-// Unchanged reports whether the index has noted no change that a subscription covers.
-func (x *Index) Unchanged(subscription *pb.Subscription) bool {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return !x.invalidates(subscription, nil)
-}
-
 // Advance ends a round, and answers the calls that its changes concern.
 func (x *Index) Advance(now time.Time) {
 	x.mutex.Lock()

@@ -27,12 +27,16 @@ func (rm *runManager) amend(r *run, amend *pb.Amend) *pb.Response {
 	if amend.SnapshotSerial > r.SnapshotSerial {
 		next.Snapshot, next.SnapshotSerial = amend.Snapshot, amend.SnapshotSerial
 	}
-	if version := amend.PinnedVersion; version != nil {
+	horizon := rm.state.marks.Horizon
+	if amend.PinnedVersion != nil {
+		version := new(max(*amend.PinnedVersion, horizon))
 		next.PinnedVersion = new(min(*version, *cmp.Or(r.PinnedVersion, version)))
 		rm.oldest.pin(version)
 		rm.pass.found.pin(version) // it may have passed the run
 	}
-	return rm.logAmended(r, next)
+	response := rm.logAmended(r, next)
+	response.Horizon = horizon
+	return response
 }
 
 // mayMove reports whether a move, which may be nil, is of the run's current attempt and is still open.

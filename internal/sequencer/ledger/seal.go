@@ -5,7 +5,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// Decided is what one call of Decide came to. Until it is sealed, only Timeless replies may be taken out and sent.
+// Decided is what one call of Decide came to. Until it is sealed, none of its replies may be sent.
 // Its leader goes on meanwhile, and so must change no message that it has logged or answered with.
 type Decided struct {
 	// Batch is nil if there is nothing to log.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -136,7 +137,8 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 		s.dropChunks(r)
 	}
 	if end.KeptChanges != nil {
-		s.keepFork(end.Receipt.GetFork())
+		fork := end.Receipt.GetFork()
+		s.keepFork(min(fork, *cmp.Or(r.PinnedVersion, &fork))) // the changes may be an earlier attempt's
 	}
 	s.withdraw(r)
 	s.runs.remove(r)

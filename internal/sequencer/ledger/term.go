@@ -52,8 +52,7 @@ func (t *term) answer(c *call, response *pb.Response) {
 	}
 	response.Head, response.ConfigEpoch = t.state.head, t.state.config.Epoch
 	t.winners.name(response.Stale)
-	timeless := c.request.GetCheck() != nil && response.Status == pb.Response_OK || c.request.GetGetChanges() != nil
-	t.draft.replies = append(t.draft.replies, Reply{c.reply, response, timeless})
+	t.draft.replies = append(t.draft.replies, Reply{c.reply, response})
 	c.reply = nil
 }
 

@@ -21,10 +21,9 @@ var errRefreshFirst = withErrno(
 // of the runs. Those reads stay recorded. It also pays whatever a repair has left owed.
 //
 // It drops no write. If it would have to, it leaves the branch as it is and returns a *Conflict, which the caller
-// counts as an abort before it calls RefreshAfterAbort. The judge is the guard's, or stands in if that has none. The
-// screen may be nil.
-func (b *Branch) Refresh(judge Judge, screen Screen) ([]agent.Stale, error) {
-	if current, err := b.advance(judge, screen); current || err != nil {
+// counts as an abort before it calls RefreshAfterAbort. The judge is the guard's, or stands in if that has none.
+func (b *Branch) Refresh(judge Judge) ([]agent.Stale, error) {
+	if current, err := b.advance(judge); current || err != nil {
 		return nil, err
 	}
 	return b.refresh(judge, false, b.refusal)
@@ -55,7 +54,7 @@ func (b *Branch) BetweenAttempts(begin func() (Guard, error)) error {
 }
 
 // advance moves the branch to the head if the agent could not tell, and reports whether it did.
-func (b *Branch) advance(judge Judge, screen Screen) (current bool, err error) {
+func (b *Branch) advance(judge Judge) (current bool, err error) {
 	defer b.leave()
 	if err := b.enter(nil); err != nil {
 		return false, err
@@ -64,11 +63,9 @@ func (b *Branch) advance(judge Judge, screen Screen) (current bool, err error) {
 	if b.guard.pinned || len(b.forgotten) > 0 {
 		return false, nil
 	}
-	if !b.passes(screen) {
-		defer b.judgedBy(judge)()
-		if err := b.check(); err != nil || b.guard.pinned {
-			return false, err
-		}
+	defer b.judgedBy(judge)()
+	if err := b.check(); err != nil || b.guard.pinned {
+		return false, err
 	}
 	b.options.Version = b.version
 	return true, nil

@@ -1,7 +1,6 @@
 package branch_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,7 +20,7 @@ import (
 
 // refresh does as a run does, and reports whether it counted an abort.
 func refresh(w *branchtest.Workspace, b *branch.Branch, next branch.Guard) ([]agent.Stale, bool, error) {
-	stale, err := b.Refresh(w, nil)
+	stale, err := b.Refresh(w)
 	if _, aborted := errors.AsType[*branch.Conflict](err); !aborted {
 		return stale, false, err
 	}
@@ -120,7 +119,7 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 			if aborted != c.aborts || slices.ContainsFunc(c.says, lacks) || len(c.says) == 0 && summary != "" {
 				t.Errorf("aborted: %v, and it said:\n%s", aborted, summary)
 			}
-			if again, err := b.Refresh(w, nil); len(again) > 0 || err != nil || b.Version() != w.Head() {
+			if again, err := b.Refresh(w); len(again) > 0 || err != nil || b.Version() != w.Head() {
 				t.Errorf("a second refresh gave %v, %v, at version %d", again, err, b.Version())
 			}
 			if conflicts := w.Commit(b); conflicts != nil {
@@ -138,51 +137,16 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 func TestAWaitForAMessageDoesNotStopAnAgentThatRefreshes(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
-	_, err := b.Refresh(w, nil)
+	_, err := b.Refresh(w)
 	must(t, errors.Join(err, look("Read", "n")(b)))
 	land(t, w, all(write("n", "6\n"), func(b *branch.Branch) error { return b.Send("box", []byte("hello")) }))
 	if _, _, err := b.Poll(w, "box"); branch.Errno(err) != syscall.EAGAIN {
 		t.Fatalf("got %v", err)
 	}
-	_, err = b.Refresh(w, nil)
+	_, err = b.Refresh(w)
 	must(t, err)
 	if message, _, err := b.Poll(w, "box"); string(message) != "hello" {
 		t.Errorf("got %q, %v", message, err)
-	}
-}
-
-// countingJudge counts the calls that would go to the leader.
-type countingJudge struct {
-	*branchtest.Workspace
-	calls *int
-}
-
-func (j countingJudge) Check(ctx context.Context, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
-	*j.calls++
-	return j.Workspace.Check(ctx, since, served)
-}
-
-func TestAScreenSparesTheJudgeAndIsNotTrusted(t *testing.T) {
-	w := workspace(t)
-	judge := countingJudge{w, new(int)}
-	sayNothing := func(context.Context, uint64, []keys.Key) (uint64, bool) { return w.Head(), true }
-	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: judge}})
-	must(t, look("Read", "n")(b))
-	land(t, w, write("dir/one", "new"))
-	_, err := b.Refresh(judge, sayNothing)
-	must(t, errors.Join(err, look("Read", "dir/two")(b)))
-	if *judge.calls != 0 {
-		t.Errorf("it made %d calls", *judge.calls)
-	}
-	if got, err := b.ReadFile("dir/one"); string(got) != "new" {
-		t.Errorf("after a refresh it read %q, %v", got, err)
-	}
-
-	land(t, w, write("n", "6\n"))
-	_, err = b.Refresh(judge, sayNothing)
-	must(t, errors.Join(err, write("own", "")(b)))
-	if conflicts := w.Commit(b); !slices.Equal(conflicts, []string{"n"}) {
-		t.Errorf("it lost %q", conflicts)
 	}
 }
 
@@ -235,7 +199,7 @@ func TestARefreshTellsOfEveryChange(t *testing.T) {
 		b, known := doAll(w.Branch(branch.Options{}), looks), current()
 		for range 3 {
 			w.Commit(doAll(w.Branch(branch.Options{}), someSteps(allVerbs, 2).Draw(r, "rival")))
-			stale, err := b.Refresh(w, nil)
+			stale, err := b.Refresh(w)
 			if err != nil || len(stale) == 0 && !slices.Equal(known, current()) {
 				r.Fatalf("it gave %v, though %q is now %q", err, known, current())
 			}
@@ -276,7 +240,7 @@ func TestWhatARefreshToldOfIsValidatedAgain(t *testing.T) {
 			}
 			must(t, write("own", "")(b))
 			land(t, w, c.rival("first"))
-			if stale, err := b.Refresh(w, nil); len(stale) != 1 || err != nil {
+			if stale, err := b.Refresh(w); len(stale) != 1 || err != nil {
 				t.Fatalf("got %v, %v", stale, err)
 			}
 			land(t, w, c.rival("second"))
@@ -306,7 +270,7 @@ func TestARefreshDropsTheReceiveOfAMessageThatARivalTook(t *testing.T) {
 func TestARefreshEndsEarlyStops(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
-	_, err := b.Refresh(w, nil)
+	_, err := b.Refresh(w)
 	must(t, errors.Join(err, look("Read", "n")(b)))
 	land(t, w, write("n", "6\n"))
 	b.Check()

@@ -74,7 +74,7 @@ func TestMovingABranchChangesNothing(t *testing.T) {
 				}
 				play(nil)
 				tell(b.Owed())
-				tell(b.Refresh(w, nil))
+				tell(b.Refresh(w))
 				play(turns[2])
 				tell(w.Commit(b))
 			}

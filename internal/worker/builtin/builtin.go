@@ -32,6 +32,8 @@ type Job struct {
 	History History
 	// Fork returns another branch of the same tenant, at any version. The caller closes it.
 	Fork func(version uint64) *branch.Branch
+	// Pin keeps a version for as long as the run lives, and fails if it is gone.
+	Pin func(version uint64) error
 	// Hold reserves keys, and returns a version, no older than since, after which they will not change.
 	// It is nil if all the changes must be on the branch.
 	Hold func(wanted *pb.Footprint, since uint64) (uint64, error)

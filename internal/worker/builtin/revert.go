@@ -38,6 +38,10 @@ func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 			continue
 		case err != nil:
 			return err
+		case !undone:
+			if err := j.Pin(versions[0] - 1); err != nil {
+				return err
+			}
 		}
 		undone = true
 		if err := u.undoCommit(version); err != nil {

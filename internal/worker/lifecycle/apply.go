@@ -48,6 +48,9 @@ func (s *session) keepForApply() error {
 	if err := s.keeping(holder); !errors.Is(err, holder) {
 		return err
 	}
+	if err := s.pin(s.effects.Fork); err != nil {
+		return err
+	}
 	// The second part starts at the head, and has a time limit of its own.
 	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{LacksSandbox: true}}})
 	if err != nil {

@@ -11,7 +11,7 @@ func (s *session) runBuiltin() error {
 	defer s.repay()
 	job := &builtin.Job{
 		Branch: s.branch, History: s.host.Stores, Run: s.spec.Id, Tenant: s.tenant, Operator: s.request.Operator,
-		Index: s.attempt.Load().index, Stdout: &s.result, Borrow: s.borrow,
+		Index: s.attempt.Load().index, Stdout: &s.result, Borrow: s.borrow, Pin: s.pin,
 		Fork: func(version uint64) *branch.Branch { return s.look(s.ctx, version) },
 	}
 	if !s.spec.DryRun && !s.NeedsSandbox() { // a check has to see all that lands

@@ -29,9 +29,13 @@ var (
 	errMoved     = errors.New("the run has moved to another worker")
 )
 
+func amendment(amend *pb.Amend) *pb.Request {
+	return &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Amend: amend}}}
+}
+
 // amend changes what the leader knows of the run.
 func (r *Run) amend(ctx context.Context, amend *pb.Amend) error {
-	response, err := r.call(ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Amend: amend}}})
+	response, err := r.call(ctx, amendment(amend))
 	if err == nil && response.Start == nil {
 		return errOldLeader
 	}

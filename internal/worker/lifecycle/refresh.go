@@ -31,7 +31,7 @@ func (k socket) DeliverRefresh() (agent.Delivery, error) {
 		return s.deliveries.again(), nil
 	}
 	s.willRepair.Store(true)
-	stale, err := s.branch.Refresh(judge{s}, s.watch.screen)
+	stale, err := s.branch.Refresh(judge{s})
 	if conflict, drops := errors.AsType[*branch.Conflict](err); drops && s.ctx.Err() == nil {
 		if stale, err = s.refreshAsAbort(conflict); err != nil {
 			s.handOver(err)

@@ -150,11 +150,11 @@ func (s *session) resume(saved *pb.SavedRun) ([]*pb.Stale, error) {
 	if err := s.checkNotLanded(s.branch.Version()); err != nil {
 		return nil, err
 	}
+	if err := s.pin(oldestVersion(saved)); err != nil { // every later session loads the snapshot anew
+		return nil, err
+	}
 	stale, err := s.branch.Resume(saved.Branch, judge{s})
 	s.start.stale = len(stale)+len(s.branch.Owed())+len(saved.Undelivered) > 0
-	if err == nil && (s.start.stale || saved.Repository != nil) { // git's stash stays at its version
-		err = s.pin(oldestVersion(saved))
-	}
 	return stale, err
 }
 
@@ -164,15 +164,6 @@ func oldestVersion(saved *pb.SavedRun) uint64 {
 		return saved.Branch.Version
 	}
 	return min(saved.Branch.Version, saved.Repository.Head)
-}
-
-// pin keeps a version for as long as the run lives, if the leader's release can.
-func (s *session) pin(version uint64) error {
-	err := s.amend(s.ctx, &pb.Amend{PinnedVersion: &version})
-	if errors.Is(err, errOldLeader) {
-		return nil
-	}
-	return err
 }
 
 // startFrom gives the agent one chance to bring a stale snapshot up to date, and more only if it has shown that it can.

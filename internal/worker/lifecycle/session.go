@@ -160,7 +160,7 @@ func (s *session) enterSlot() (version uint64, err error) {
 		return attempt.head, nil
 	}
 	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})
-	return max(attempt.head, response.GetHead()), err // a deposed leader may answer a check as of an older version
+	return max(attempt.head, response.GetHead()), err
 }
 
 // A run that may hold keys reports its wait often. One that has yet to start is in nobody's way, and there may be a

@@ -56,7 +56,11 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 		return "", err
 	}
 	if s.spec.Resume || !s.family.logged.Load() {
-		if err := s.amend(s.ctx, &pb.Amend{Snapshot: id, SnapshotSerial: serial}); err != nil {
+		amend := &pb.Amend{Snapshot: id, SnapshotSerial: serial}
+		if s.spec.Resume { // a restart has a new fork
+			amend.PinnedVersion = new(oldestVersion(saved))
+		}
+		if err := s.amend(s.ctx, amend); err != nil {
 			return "", err
 		}
 		s.family.logged.Store(true)

@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"context"
 	"errors"
 	"math"
 	"sync"
@@ -28,9 +27,6 @@ type Invalidations interface {
 	// Subscribe replaces a run's subscription, and reports whether it could. invalidated is called once at most, and does not block.
 	Subscribe(serial, since uint64, read []keys.Key, invalidated func()) bool
 	Cancel(serial uint64)
-	// Screen returns a head that covers every commit acknowledged before the call, if it knows of no change to the keys.
-	// It may miss one that is older than a few seconds, which a subscription will have told of.
-	Screen(ctx context.Context, serial, since uint64, read []keys.Key) (head uint64, unchanged bool)
 }
 
 // A watch enforces an attempt's time limit, and learns of conflicts and kills while the agent works.
@@ -102,18 +98,6 @@ func (w *watch) invalidate() {
 	if w.invalidated = true; w.stop() {
 		w.stop = w.session.host.Clock.AfterFunc(0, w.tick)
 	}
-}
-
-// screen is a branch.Screen for the attempt.
-func (w *watch) screen(ctx context.Context, since uint64, served []keys.Key) (head uint64, unchanged bool) {
-	w.mu.Lock()
-	invalidated := w.invalidated
-	w.mu.Unlock()
-	if invalidated {
-		return 0, false
-	}
-	defer w.pause()()
-	return w.session.host.Invalidations.Screen(ctx, w.session.serial, since, served)
 }
 
 // renew has the attempt subscribe again, once the branch has moved past whatever invalidated it.

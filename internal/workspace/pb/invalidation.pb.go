@@ -211,60 +211,6 @@ func (x *Invalidations) GetLost() bool {
 	return false
 }
 
-// Screened answers a Subscription that was sent by itself. It counts every commit that was acknowledged before the call.
-type Screened struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// None of the keys has changed, as far as the gateway remembers, up to this head.
-	Unchanged     bool   `protobuf:"varint,1,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
-	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Screened) Reset() {
-	*x = Screened{}
-	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Screened) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Screened) ProtoMessage() {}
-
-func (x *Screened) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Screened.ProtoReflect.Descriptor instead.
-func (*Screened) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_invalidation_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Screened) GetUnchanged() bool {
-	if x != nil {
-		return x.Unchanged
-	}
-	return false
-}
-
-func (x *Screened) GetHead() uint64 {
-	if x != nil {
-		return x.Head
-	}
-	return 0
-}
-
 // GetChanges asks for what the log's latest batches changed, as far as the leader remembers.
 type GetChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -275,7 +221,7 @@ type GetChanges struct {
 
 func (x *GetChanges) Reset() {
 	*x = GetChanges{}
-	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +233,7 @@ func (x *GetChanges) String() string {
 func (*GetChanges) ProtoMessage() {}
 
 func (x *GetChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +246,7 @@ func (x *GetChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChanges.ProtoReflect.Descriptor instead.
 func (*GetChanges) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_invalidation_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_invalidation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetChanges) GetAfterIndex() uint64 {
@@ -322,7 +268,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +280,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_invalidation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +293,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_invalidation_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_invalidation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Changes) GetIndex() uint64 {
@@ -387,10 +333,7 @@ const file_branchyard_cluster_invalidation_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x03(\aR\x04keys\"=\n" +
 	"\rInvalidations\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"<\n" +
-	"\bScreened\x12\x1c\n" +
-	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12\x12\n" +
-	"\x04head\x18\x02 \x01(\x04R\x04head\"-\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"-\n" +
 	"\n" +
 	"GetChanges\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
@@ -412,14 +355,13 @@ func file_branchyard_cluster_invalidation_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_invalidation_proto_rawDescData
 }
 
-var file_branchyard_cluster_invalidation_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_branchyard_cluster_invalidation_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_branchyard_cluster_invalidation_proto_goTypes = []any{
 	(*Subscribe)(nil),     // 0: branchyard.cluster.Subscribe
 	(*Subscription)(nil),  // 1: branchyard.cluster.Subscription
 	(*Invalidations)(nil), // 2: branchyard.cluster.Invalidations
-	(*Screened)(nil),      // 3: branchyard.cluster.Screened
-	(*GetChanges)(nil),    // 4: branchyard.cluster.GetChanges
-	(*Changes)(nil),       // 5: branchyard.cluster.Changes
+	(*GetChanges)(nil),    // 3: branchyard.cluster.GetChanges
+	(*Changes)(nil),       // 4: branchyard.cluster.Changes
 }
 var file_branchyard_cluster_invalidation_proto_depIdxs = []int32{
 	1, // 0: branchyard.cluster.Subscribe.set:type_name -> branchyard.cluster.Subscription
@@ -441,7 +383,7 @@ func file_branchyard_cluster_invalidation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_invalidation_proto_rawDesc), len(file_branchyard_cluster_invalidation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
