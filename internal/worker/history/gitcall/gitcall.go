@@ -43,6 +43,8 @@ const (
 	Keep = "git_keep"
 	// Monitor returns a new token, and as Dirty the files that may have changed since an older one.
 	Monitor = "git_monitor"
+	// Done comes after a command that has changed the sparse index itself.
+	Done = "git_done"
 	// Show records the reads of the Paths, Objects and Printed ids that a running command is about to tell of.
 	Show = "git_show"
 )
@@ -61,6 +63,8 @@ const (
 type Request struct {
 	// Nested says that another git command is waiting for this one.
 	Nested bool
+	// Asked says that the agent expects the repository to move.
+	Asked bool
 	// Paths are those that the command's words may name.
 	Paths []string
 	// Subtrees are the directories of which it needs every file. ListsNames says that their names are a read.
@@ -75,8 +79,14 @@ type Request struct {
 	Printed []string
 	// ShowsContent says that it may show files of a commit that it does not name.
 	ShowsContent bool
-	// Objects are the ids of the commits and trees that it names. Literal are those of them that it names by id.
-	Objects, Literal []string
+	// Objects are the ids of the commits and trees that it names.
+	Objects []string
+	// Targets are those that it goes to or takes back. Each is three words: for HEAD~2, the name HEAD, the id of that,
+	// and the id of the whole. Visits says that the branch stays where it is, for the agent to return to.
+	Targets []string
+	Visits  bool
+	// OnlyPaths says that it writes no file outside Paths.
+	OnlyPaths bool
 	// ReadsPaths says that the files among Paths are reads. FollowsFiles says that it lists commits.
 	ReadsPaths, FollowsFiles bool
 	// ChecksOut says that it may put those objects in the index. Parents says that it uses their parents too.
@@ -101,7 +111,7 @@ type Reply struct {
 	Checking bool
 	// MustNotStop says that a conflict may not end the attempt.
 	MustNotStop bool
-	// Outdated says that the command must start again, since something that it shows has just changed.
+	// Outdated says that the command must start again, since something that it shows or writes has just changed.
 	Outdated bool
 	// Trunk is the id of the newest commit that has landed.
 	Trunk string
@@ -128,9 +138,10 @@ type Message interface{ fields() []any }
 
 func (r *Request) fields() []any {
 	return []any{
-		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Literal, &r.ReadsPaths, &r.ChecksOut, &r.Parents,
+		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Targets, &r.ReadsPaths, &r.ChecksOut, &r.Parents,
 		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
 		&r.FollowsFiles, &r.Trunk, &r.Token, &r.Listed, &r.ShowsIDs, &r.ShowsContent, &r.ShowsTrees, &r.Printed,
+		&r.Visits, &r.OnlyPaths, &r.Asked,
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 	KindBlob   = "blob"
 	KindTree   = "tree"
 	KindCommit = "commit"
+	KindTag    = "tag"
 )
 
 // The modes of a tree's entries.

@@ -4,14 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math"
 	"slices"
 	"sort"
 )
 
-// A Pack is a pack of under 2 GiB with an index of version 2, as in gitformat-pack(5). Its deltas name their bases
-// by offset.
+// A Pack is a pack of under 2 GiB with an index of version 2, as in gitformat-pack(5). It has the base of each
+// of its deltas.
 type Pack struct {
 	Index, Data io.ReaderAt
 	Recent      ObjectCache
@@ -27,11 +28,12 @@ type ObjectCache interface {
 const (
 	fanOutAt, namesAt = 8, 8 + 256*4
 	kindOffsetDelta   = 6
+	kindNamedDelta    = 7
 	// maxDeltaDepth is git's own.
 	maxDeltaDepth = 4095
 )
 
-var packedKinds = map[byte]string{1: KindCommit, 2: KindTree, 3: KindBlob, 4: "tag"}
+var packedKinds = map[byte]string{1: KindCommit, 2: KindTree, 3: KindBlob, 4: KindTag}
 
 func (p Pack) numberAt(offset int64) (int64, error) {
 	var number [4]byte
@@ -106,7 +108,7 @@ func (p Pack) Read(offset, limit int64) (kind string, content []byte, err error)
 			p.Recent.Put(offset, kind, content)
 			break
 		}
-		if distance <= 0 || distance > offset || len(deltas) == maxDeltaDepth {
+		if distance == 0 || distance >= offset || len(deltas) == maxDeltaDepth {
 			return "", nil, ErrMalformed
 		}
 		deltas, offset = append(deltas, delta{offset, content}), offset-distance
@@ -139,6 +141,14 @@ func (p Pack) readRecord(offset, limit int64) (kind string, distance int64, data
 			b = next()
 			distance = (distance+1)<<7 | int64(b&0x7f)
 		}
+	}
+	if number == kindNamedDelta {
+		var id ID
+		for i := range id {
+			id[i] = next()
+		}
+		base, errBase := p.Find(id)
+		distance, err = offset-base, errors.Join(err, errBase)
 	}
 	if err != nil {
 		return "", 0, nil, err

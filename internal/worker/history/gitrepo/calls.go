@@ -29,7 +29,7 @@ func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply
 	c := &call{Repository: r, Request: request, reply: &gitcall.Reply{Supplied: true, Checking: r.Checkout != nil}}
 	answer := map[string]func() error{
 		gitcall.Open: c.open, gitcall.Prepare: c.prepare, gitcall.Keep: c.keep, gitcall.Monitor: c.monitor,
-		gitcall.Show: c.show,
+		gitcall.Show: c.show, gitcall.Done: func() error { return r.takeFullIndex(r.current.Load()) },
 	}[name]
 	r.Branch.SyncGitDir()
 	r.foreign.ownPlaced.Store(false)
@@ -90,6 +90,11 @@ func (c *call) open() error {
 			return err
 		}
 	}
+	if c.Asked {
+		c.logged = 0
+	} else if (c.FollowsFiles || c.ShowsTrees) && !c.Nested {
+		c.logged = c.current.Load().trunk.tip().version
+	}
 	for _, path := range named {
 		if err := c.Branch.DependOnPast(path); err != nil {
 			return err
@@ -98,13 +103,23 @@ func (c *call) open() error {
 	return nil
 }
 
+// prepare moves the repository if the command would write a file that is newer in the branch. Its words may then name
+// other commits, so it must start again.
 func (c *call) prepare() error {
-	current := c.current.Load()
-	named, err := c.namedObjects(current)
-	if err != nil {
+	err := c.makeReady()
+	if !errors.Is(err, errBehind) || c.Nested {
 		return err
 	}
-	if err := c.checkStashes(current, named); err != nil {
+	c.reply.Outdated = true
+	return c.catchUp(nil, true)
+}
+
+func (c *call) makeReady() (err error) {
+	current, named := c.current.Load(), c.namedObjects()
+	if head := c.head(); !c.visited[head] {
+		c.visited[head], err = true, c.take(pathBytes/4)
+	}
+	if err := errors.Join(err, c.checkTargets(current)); err != nil {
 		return err
 	}
 	if err := c.readNamedTrees(); err != nil {
@@ -147,19 +162,13 @@ func (c *call) replaceTreeOf(id gitformat.ID, parents bool) error {
 }
 
 // namedObjects returns the commits and trees that the command may start from.
-func (c *call) namedObjects(current *state) (named []gitformat.ID, err error) {
-	for _, text := range c.Literal {
-		if id, _ := gitformat.ParseID(text); current.superseded[id] {
-			const why = "the branch has moved on from %.7s to take in other runs' commits, which going back would undo"
-			return nil, fmt.Errorf(why+". Name a commit by HEAD or origin/main: %w", text, syscall.EINVAL)
-		}
-	}
+func (c *call) namedObjects() (named []gitformat.ID) {
 	for _, text := range append(c.Objects, c.head().String()) {
 		if id, _ := gitformat.ParseID(text); id != (gitformat.ID{}) {
 			named = append(named, id)
 		}
 	}
-	return named, nil
+	return named
 }
 
 func (c *call) startingIndex(t *trunk) (staged, error) {
@@ -247,15 +256,22 @@ func (c *call) widen(s *state, named []gitformat.ID) error {
 			return err
 		}
 	}
-	w := widening{walk{Repository: c.Repository}, s.trunk, s.cone, map[gitformat.ID]bool{}, map[string]bool{}}
-	if c.Parents { // only a commit's own change is taken, and not the way to where it was made
-		maps.Copy(w.seen, s.superseded)
-		maps.DeleteFunc(w.seen, func(id gitformat.ID, _ bool) bool {
-			return c.isLocal(id) || slices.Contains(named, id)
-		})
+	w := c.newWidening(s.trunk, s.cone)
+	isTrunks := func(id gitformat.ID) bool { return id != s.trunk.tip().id && !c.isLocal(id) } // a range may pass any
+	if c.Parents && !slices.ContainsFunc(named, isTrunks) {                                    // only a commit's own change is taken, and not the way to where it was made
+		for id := range s.superseded {
+			if !c.isLocal(id) && !slices.Contains(named, id) {
+				w.seen[id] = true
+			}
+		}
 	}
 	for i := 0; c.ChecksOut && i < len(named); i++ {
 		if err := w.addCheckout(named[i], c.Parents && i < len(c.Objects)); err != nil {
+			return err
+		}
+	}
+	if c.ChecksOut {
+		if err := c.readWritten(w, named); err != nil {
 			return err
 		}
 	}
@@ -269,7 +285,8 @@ func (c *call) widen(s *state, named []gitformat.ID) error {
 			return err
 		}
 	}
-	if c.ChecksOut && w.endangers(c.reply.Untracked) { // in a sparse checkout, git would overwrite them with only a warning
+	// In a sparse checkout, git would overwrite untracked files with only a warning, and write none outside the cone.
+	if c.ChecksOut && (w.differing[""] || w.endangers(c.reply.Untracked)) {
 		c.Shape, c.Subtrees = gitcall.Partial, []string{""}
 	}
 	for _, dir := range s.cone.wholeDirs() {

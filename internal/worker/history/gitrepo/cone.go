@@ -122,6 +122,24 @@ type widening struct {
 	differing map[string]bool
 }
 
+func (r *Repository) newWidening(t *trunk, to cone) *widening {
+	return &widening{walk{Repository: r}, t, to, map[gitformat.ID]bool{}, map[string]bool{}}
+}
+
+// addChange adds what differs between a commit and its first two parents. A third has the untracked files of a stash.
+func (w *widening) addChange(id gitformat.ID) error {
+	commit, _ := w.readCommit(id) // git says if it is none
+	if len(commit.Parents) == 0 {
+		return w.addDifferences("", commit.Tree, gitformat.ID{})
+	}
+	for _, parent := range commit.Parents[:min(2, len(commit.Parents))] {
+		if err := w.addDifferences("", commit.Tree, w.treeOf(parent)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // addCheckout adds what differs on the way from the tip to a commit or tree, and if asked to the commit's parents.
 func (w *widening) addCheckout(id gitformat.ID, parents bool) error {
 	return w.orEverything(w.addWay(id, parents))
@@ -130,13 +148,10 @@ func (w *widening) addCheckout(id gitformat.ID, parents bool) error {
 // addComparison adds what differs between the tip and a commit or tree. Inside a sparse directory, git 2.39 matches no
 // wildcard, and cannot compare a directory with a file.
 func (w *widening) addComparison(id gitformat.ID) error {
-	if object, err := w.readCommit(id); err == nil {
-		id = object.Tree
-	}
-	return w.orEverything(w.addDifferences("", id, w.trunk.tip().root.id))
+	return w.orEverything(w.addDifferences("", w.treeOf(id), w.trunk.tip().root.id))
 }
 
-// orEverything takes the error for an object that git has fetched into a pack to mean that anything may differ.
+// orEverything takes the error for an object that only git can find, as through alternates, to mean that anything may differ.
 func (w *widening) orEverything(err error) error {
 	if errors.Is(err, errNoObject) {
 		w.differing[""] = true

@@ -10,8 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -118,7 +120,7 @@ func (d *directory) load() (gitformat.Tree, error) {
 	if version > t.head {
 		return d.loadPending()
 	}
-	if t.lastChange(d.path, len(t.commits)-1) == d.position {
+	if t.built.Load() && t.lastChange(d.path, len(t.commits)-1) == d.position {
 		version = t.head // which is likelier to be in a cache
 	}
 	listing, err := t.r.at(version).List(t.r.ctx, d.path, false)
@@ -126,12 +128,14 @@ func (d *directory) load() (gitformat.Tree, error) {
 		return nil, err
 	}
 	rules, tree := t.r.Rules(), gitformat.Tree{}
+	view := access.Rules{Tenant: &api.Tenant{ReadPrefixes: t.view}} // the tenant may have been given more since
 	var blobs []*blob
 	for _, entry := range listing {
 		switch path := keys.Child(d.path, entry.Name); {
 		case strings.EqualFold(entry.Name, ".git"): // git allows no such path
+		case !view.CanSee(path):
 		case entry.Kind == pb.Entry_DIRECTORY && rules.CanSee(path):
-			if err := d.addChild(tree, entry.Name, !rules.CanRead(path)); err != nil {
+			if err := d.addChild(tree, entry.Name, !rules.CanRead(path) || !view.CanRead(path)); err != nil {
 				return nil, err
 			}
 		case entry.Kind == pb.Entry_FILE && rules.CanRead(path):

@@ -88,7 +88,11 @@ func (i *imported) tags() (refs []byte) {
 }
 
 func (i *imported) read(id gitformat.ID) (kind string, content []byte, err error) {
-	for _, pack := range i.packs {
+	return readPacked(i.packs, id)
+}
+
+func readPacked(packs []gitformat.Pack, id gitformat.ID) (kind string, content []byte, err error) {
+	for _, pack := range packs {
 		offset, err := pack.Find(id)
 		if err != nil {
 			return "", nil, err

@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -109,33 +110,49 @@ func (r *Repository) readStaged(t *trunk, path string) (staged, error) {
 	return t.compare(index, nil)
 }
 
-// fullIndex returns the index for a program that opens the repository by itself. It takes time by the workspace's size,
-// and is a read of every file's name. Its bytes tell more: see NoteIndexRead.
-func (r *Repository) fullIndex(current *state) ([]byte, error) {
+// supplyFullIndex writes the index for a program that opens the repository by itself. It takes time by the workspace's
+// size, and is a read of every file's name. Its bytes tell more: see NoteIndexRead.
+func (r *Repository) supplyFullIndex(current *state) error {
 	listing := call{Repository: r, Request: &gitcall.Request{Subtrees: []string{""}, ListsNames: true}}
 	if err := listing.readTreeAt(""); err != nil {
-		return nil, err
+		return err
 	}
 	changes, err := r.readStaged(current.trunk, gitcall.Index)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	everything := cone{}
 	if err := current.trunk.addSubtree(everything, ""); err != nil {
-		return nil, err
+		return err
 	}
-	return current.trunk.sparseIndex(changes, everything)
+	full, errFull := current.trunk.sparseIndex(changes, everything)
+	given, err := current.trunk.sparseIndex(changes, current.cone)
+	if err = errors.Join(err, errFull); err == nil && r.has(givenPath) {
+		err = r.fs.Remove(givenPath)
+	}
+	if err != nil {
+		return err
+	}
+	return r.create(files{gitcall.FullIndex: full, givenPath: given})
 }
 
-// takeFullIndex moves what such a program has staged to the sparse index. The next one gets a new full index.
+// takeFullIndex moves what such a program has staged to the sparse index, which git may have changed meanwhile too.
+// The next one gets a new full index.
 func (r *Repository) takeFullIndex(current *state) error {
 	if !r.has(gitcall.FullIndex) {
 		return nil
 	}
-	changes, err := r.readStaged(current.trunk, gitcall.FullIndex)
+	changes, errSparse := r.readStaged(current.trunk, gitcall.Index)
+	left, err := r.readStaged(current.trunk, gitcall.FullIndex)
+	given := maps.Clone(changes)
+	if err = errors.Join(err, errSparse); err == nil && r.has(givenPath) {
+		given, err = r.readStaged(current.trunk, givenPath)
+		err = errors.Join(err, r.fs.Remove(givenPath))
+	}
 	if err != nil {
 		return err
 	}
+	changes.apply(given, left)
 	index, err := current.trunk.sparseIndex(changes, current.cone)
 	if err != nil {
 		return err
@@ -144,4 +161,18 @@ func (r *Repository) takeFullIndex(current *state) error {
 		return err
 	}
 	return r.Branch.Remove(gitcall.FullIndex)
+}
+
+// apply makes the changes that lead from one index to another.
+func (s staged) apply(before, after staged) {
+	for path := range before {
+		if _, stays := after[path]; !stays {
+			delete(s, path)
+		}
+	}
+	for path, entries := range after {
+		if was, had := before[path]; !had || !slices.Equal(was, entries) {
+			s[path] = entries
+		}
+	}
 }

@@ -50,7 +50,7 @@ func (r *Repository) initialize() (*state, error) {
 		head = r.Branch.Version()
 		r.Branch.MoveOrigin(head)
 	}
-	trunk, err := r.newTrunk(windowBase(head), head)
+	trunk, err := r.newTrunk(windowBase(head), head, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -15,12 +15,18 @@ const defaultAuthor = "agent <agent@branchyard.invalid>"
 // A Description is what the agent's commits say of the run.
 type Description struct{ Message, Author string }
 
-// head returns the commit that HEAD names, or the zero id.
-func (r *Repository) head() gitformat.ID {
+// headFile returns the file that has the id of HEAD.
+func (r *Repository) headFile() string {
 	content, _ := r.read(".git/HEAD") // git says what is wrong with it
 	if ref, symbolic := strings.CutPrefix(strings.TrimSpace(string(content)), "ref: "); symbolic {
-		content, _ = r.read(".git/" + ref)
+		return ".git/" + ref
 	}
+	return ".git/HEAD"
+}
+
+// head returns the commit that HEAD names, or the zero id.
+func (r *Repository) head() gitformat.ID {
+	content, _ := r.read(r.headFile()) // git says what is wrong with it
 	id, _ := gitformat.ParseID(strings.TrimSpace(string(content)))
 	return id
 }
@@ -66,7 +72,7 @@ func (r *Repository) localCommits(newest gitformat.ID) (texts []string) {
 			continue
 		}
 		seen[id] = true
-		if object, err := r.readCommit(id); err == nil {
+		if object, err := r.readCommit(id); err == nil && !isIntake(object) {
 			texts, next = append(texts, object.Text), append(next, object.Parents...)
 			room -= len(object.Text) + commitBytes*len(object.Parents)
 		}

@@ -3,6 +3,7 @@ package gitrepo
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ func (r *Repository) Follow() error {
 	if r.current.Load() == nil {
 		return nil
 	}
-	_, err := r.Call(gitcall.Open, &gitcall.Request{})
+	_, err := r.Call(gitcall.Open, &gitcall.Request{Asked: true})
 	return err
 }
 
@@ -35,6 +36,9 @@ func (r *Repository) catchUp(named []string, always bool) error {
 		return err
 	}
 	current, version := r.current.Load(), r.Branch.Version()
+	if !slices.Equal(current.trunk.view, viewOf(r.Rules())) {
+		return r.move(current, version)
+	}
 	if version == current.trunk.head {
 		return nil
 	}
@@ -68,66 +72,171 @@ func (r *Repository) differingFiles(paths []string, then, now uint64) (differing
 	return differing, nil
 }
 
-// movedRefs are the files, beside the branches, that name a commit which git may go back to.
+// movedRefs are the files, beside HEAD, the branches and the tags, that name a commit which git may go back to.
 var movedRefs = []string{
-	".git/HEAD", ".git/ORIG_HEAD", ".git/MERGE_HEAD", ".git/sequencer/head", ".git/sequencer/abort-safety",
+	".git/ORIG_HEAD", ".git/MERGE_HEAD", ".git/FETCH_HEAD", ".git/BISECT_START",
+	".git/sequencer/head", ".git/sequencer/abort-safety",
 	".git/rebase-merge/onto", ".git/rebase-merge/orig-head", ".git/rebase-apply/onto", ".git/rebase-apply/orig-head",
 }
 
-// A rebase puts the run's commits on top of a newer trunk, less their changes to the files that differ there.
-type rebase struct {
-	walk
-	from, to *trunk
-	moved    map[gitformat.ID]gitformat.ID
-	written  files
-	// checkedOut says that the commits being moved lead to HEAD.
-	checkedOut bool
-}
-
+// move gives HEAD and the index the newer files, as the working tree has them.
 func (r *Repository) move(current *state, version uint64) error {
 	defer func() { r.shownVersion.Store(cmp.Or(r.current.Load(), current).trunk.head) }() // the move may fail
-	base := current.trunk.base
+	from := current.trunk
+	base := from.base
 	if version-base > longestWindow {
 		base = windowBase(version)
 	}
-	to, err := r.newTrunk(base, version)
+	to, err := r.newTrunk(base, version, from)
 	if err != nil {
 		return err
 	}
-	next := &state{to, current.cone, map[gitformat.ID]bool{}}
-	maps.Copy(next.superseded, current.superseded)
+	next := &state{to, current.cone, current.superseded}
 	written, err := r.describe(next)
 	if err != nil {
 		return err
 	}
-	from := current.trunk
-	b := &rebase{walk{Repository: r}, from, to, map[gitformat.ID]gitformat.ID{from.tip().id: to.tip().id}, written, true}
-	if _, err := b.moveCommit(r.head()); err != nil {
-		return err
+	b := &rebase{
+		ages: ages{walk{Repository: r}, current, map[gitformat.ID]uint64{}}, from: from, to: to, written: written,
+		moved: map[gitformat.ID]gitformat.ID{from.tip().id: to.tip().id}, intakes: map[gitformat.ID]gitformat.ID{},
 	}
-	b.checkedOut = false
-	branches, errBranches := r.filesUnder(".git/refs/heads")
-	tags, errTags := r.filesUnder(".git/refs/tags") // the run's own, since imported ones are packed
-	err = errors.Join(errBranches, errTags)
-	for _, ref := range slices.Concat(branches, tags, movedRefs) {
-		err = errors.Join(err, b.moveRef(ref))
-	}
-	if err := errors.Join(err, b.moveIndex(current.cone)); err != nil {
-		return err
+	visited := r.visited
+	if to.tip().id != from.tip().id {
+		if err := b.moveAll(current.cone); err != nil {
+			return err
+		}
+		if next.superseded, visited, err = b.leftBehind(); err != nil {
+			return err
+		}
 	}
 	if err := r.write(written); err != nil {
 		r.fs.Fail(err) // it is half way
 		return err
 	}
-	for before, after := range b.moved {
-		next.superseded[before] = next.superseded[before] || before != after
-	}
+	r.visited = visited
 	r.current.Store(next)
 	r.Branch.MoveOrigin(version)
 	return r.Branch.Invalidate([]string{packDir})
 }
 
+func (b *rebase) moveAll(c cone) error {
+	b.checkedOut, b.visited[b.head()] = true, true
+	if err := errors.Join(b.moveRef(b.headFile()), b.moveIndex(c)); err != nil {
+		return err
+	}
+	b.checkedOut = false
+	branches, errBranches := b.filesUnder(".git/refs/heads")
+	tags, errTags := b.filesUnder(".git/refs/tags") // the run's own, since imported ones are packed
+	elsewhere, err := b.checkedOutElsewhere()
+	err = errors.Join(err, errBranches, errTags)
+	for _, ref := range slices.Concat(branches, tags, movedRefs) {
+		if !elsewhere[ref] {
+			err = errors.Join(err, b.moveRef(ref))
+		}
+	}
+	return err
+}
+
+// checkedOutElsewhere returns the branches of other work trees, which stay as their files do. It detaches one that shares
+// the workspace's branch.
+func (b *rebase) checkedOutElsewhere() (map[string]bool, error) {
+	paths, err := b.filesUnder(".git/worktrees")
+	branches := map[string]bool{}
+	for i := 0; err == nil && i < len(paths); i++ {
+		_, name := splitPath(paths[i])
+		if name != "HEAD" && name != "head-name" { // which a rebase goes back to
+			continue
+		}
+		var content []byte
+		content, err = b.read(paths[i])
+		ref := ".git/" + strings.TrimPrefix(strings.TrimSpace(string(content)), "ref: ")
+		if branches[ref] = true; ref == b.headFile() && name == "HEAD" {
+			b.written[paths[i]] = line(b.head())
+		}
+	}
+	return branches, err
+}
+
+// moveRef replaces the id that a file starts with.
+func (b *rebase) moveRef(path string) error {
+	content, err := b.read(path)
+	digits := min(len(content), len(gitformat.ID{}.String()))
+	id, valid := gitformat.ParseID(string(content[:digits]))
+	if !valid {
+		return err
+	}
+	moved, err := b.moveObject(id)
+	if moved != id && err == nil {
+		b.written[path] = append([]byte(moved.String()), content[digits:]...)
+	}
+	if errors.Is(err, errStays) {
+		return nil
+	}
+	return err
+}
+
+// moveObject moves a commit, or the one that a tag of the run's names.
+func (b *rebase) moveObject(id gitformat.ID) (gitformat.ID, error) {
+	kind, content, _ := b.readObject(id) // a tag may name anything
+	if kind == gitformat.KindCommit {
+		return b.moveCommit(id, b.visited[id])
+	}
+	first, rest, _ := strings.Cut(strings.TrimPrefix(string(content), "object "), "\n")
+	tagged, valid := gitformat.ParseID(first)
+	if kind != gitformat.KindTag || !valid {
+		return id, nil
+	}
+	if err := b.step(commitSteps + len(content)/16); err != nil {
+		return id, err
+	}
+	moved, err := b.moveObject(tagged)
+	if moved == tagged || err != nil {
+		return id, err
+	}
+	return addObject(b.written, kind, fmt.Appendf(nil, "object %s\n%s", moved, rest)), nil
+}
+
+// leftBehind returns the objects that lack the newer files: the commits that were moved, and every commit and tree that
+// the run had made, whatever names it. It also returns the commits that take the place of those that were visited.
+func (b *rebase) leftBehind() (superseded map[gitformat.ID]uint64, visited map[gitformat.ID]bool, err error) {
+	superseded, visited = map[gitformat.ID]uint64{b.from.tip().root.id: b.from.head}, map[gitformat.ID]bool{}
+	paths, err := b.filesUnder(gitcall.OwnObjects)
+	for i := 0; err == nil && i < len(paths); i++ {
+		id, isID := looseID(paths[i])
+		if _, known := b.superseded[id]; known || !isID {
+			continue
+		}
+		if kind, _ := b.kindAt(paths[i]); kind == gitformat.KindCommit || kind == gitformat.KindTree {
+			b.steps = 0 // each is a file of the run's, so there is an end to them
+			superseded[id], err = b.of(id)
+			err = errors.Join(err, b.take(pathBytes/4))
+		}
+	}
+	for _, moves := range []map[gitformat.ID]gitformat.ID{b.moved, b.intakes} {
+		for before, after := range moves {
+			if !b.isLocal(before) {
+				superseded[before] = b.from.head
+			}
+			visited[after] = before != after
+		}
+	}
+	maps.Copy(superseded, b.superseded)
+	if b.from.name != b.to.name { // so they lack files that no version has changed
+		for _, commit := range b.from.commits {
+			superseded[commit.id] = 0
+		}
+		for id := range superseded {
+			superseded[id] = 0
+		}
+	}
+	maps.DeleteFunc(superseded, func(id gitformat.ID, _ uint64) bool { return visited[id] || id == b.to.tip().root.id })
+	return superseded, visited, err
+}
+
 func (r *Repository) filesUnder(dir string) (refs []string, err error) {
+	if !r.has(dir) {
+		return nil, nil
+	}
 	entries, err := r.fs.List(dir)
 	if errors.Is(err, syscall.ENOENT) {
 		return nil, nil
@@ -140,112 +249,4 @@ func (r *Repository) filesUnder(dir string) (refs []string, err error) {
 		refs = append(refs, found...)
 	}
 	return refs, err
-}
-
-func (b *rebase) moveRef(path string) error {
-	content, err := b.read(path)
-	id, valid := gitformat.ParseID(strings.TrimSpace(string(content)))
-	if !valid {
-		return err
-	}
-	if kind, _, _ := b.readObject(id); kind != gitformat.KindCommit { // a tag may name anything
-		return nil
-	}
-	moved, err := b.moveCommit(id)
-	if moved != id {
-		b.written[path] = line(moved)
-	}
-	return err
-}
-
-// moveCommit returns what takes a commit's place: itself, unless it descends from the old tip.
-// The run's commits that lead to HEAD take in the newer files even if they do not, as the working tree has.
-func (b *rebase) moveCommit(id gitformat.ID) (gitformat.ID, error) {
-	const commitSteps = 1024 // which bounds the depth of the recursion
-	if moved, seen := b.moved[id]; seen {
-		return moved, nil
-	}
-	if b.moved[id] = id; !b.isLocal(id) {
-		return id, nil
-	}
-	object, err := b.readCommit(id)
-	if err := errors.Join(err, b.step(commitSteps+len(object.Text)/16)); err != nil {
-		return id, err
-	}
-	parents := slices.Clone(object.Parents)
-	for i, parent := range parents {
-		if object.Parents[i], err = b.moveCommit(parent); err != nil {
-			return id, err
-		}
-	}
-	if slices.Equal(parents, object.Parents) && !b.checkedOut {
-		return id, nil
-	}
-	if object.Tree, err = b.moveTree("", b.from.tip().root.id, object.Tree, b.to.tip().root.id); err != nil {
-		return id, err
-	}
-	if object.Tree == (gitformat.ID{}) {
-		object.Tree = emptyTree
-	}
-	b.moved[id] = addObject(b.written, gitformat.KindCommit, object.Encode())
-	return b.moved[id], nil
-}
-
-// moveTree returns the zero id if nothing is left in the directory.
-func (b *rebase) moveTree(dir string, before, ours, after gitformat.ID) (gitformat.ID, error) {
-	switch before {
-	case ours:
-		return after, nil
-	case after:
-		return ours, nil
-	}
-	trees, names, err := b.readTrees(dir, before, ours, after)
-	if err != nil {
-		return ours, err
-	}
-	moved := gitformat.Tree{}
-	for name := range names {
-		node, err := b.moveNode(keys.Child(dir, name), trees[0][name], trees[1][name], trees[2][name])
-		if err != nil {
-			return ours, err
-		}
-		if node.ID != (gitformat.ID{}) {
-			moved[name] = node
-		}
-	}
-	if len(moved) == 0 {
-		return gitformat.ID{}, nil
-	}
-	return addObject(b.written, gitformat.KindTree, moved.Encode()), nil
-}
-
-func (b *rebase) moveNode(path string, before, ours, after gitformat.Node) (gitformat.Node, error) {
-	isFile := func(node gitformat.Node) bool { return node.Mode != 0 && !node.IsTree() }
-	switch {
-	case !isFile(before) && !isFile(ours) && !isFile(after):
-		id, err := b.moveTree(path, before.ID, ours.ID, after.ID)
-		return gitformat.Node{Mode: gitformat.ModeTree, ID: id}, err
-	case before != after:
-		return after, nil
-	}
-	return ours, nil
-}
-
-func (b *rebase) moveIndex(c cone) error {
-	changes, err := b.readStaged(b.from, gitcall.Index)
-	if err := errors.Join(err, b.to.loadAll(c)); err != nil {
-		return err
-	}
-	for path := range changes {
-		before, errBefore := b.from.node(path)
-		after, errAfter := b.to.node(path)
-		if err := errors.Join(errBefore, errAfter); err != nil {
-			return err
-		}
-		if before != after {
-			delete(changes, path)
-		}
-	}
-	b.written[gitcall.Index], err = b.to.sparseIndex(changes, c)
-	return err
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 )
@@ -124,10 +125,14 @@ func (r *Repository) register(id gitformat.ID, source any, bytes int) error {
 		return err
 	}
 	before := r.objects.update(id, func(o *object) { o.sources = append(o.sources, source) })
-	if before.served {
-		return r.noteServed(source)
+	if !before.served {
+		return nil
 	}
-	return nil
+	err := r.noteServed(source)
+	if _, isTree := source.(*directory); isTree && errors.Is(err, storeclient.ErrCollected) {
+		return nil // nor can git be given anything in it
+	}
+	return err
 }
 
 // serve comes before git is given an object's content under gitcall.Files.
@@ -158,7 +163,7 @@ func loosePath(id gitformat.ID) string {
 	return fmt.Sprintf("%s/%x/%x", gitcall.OwnObjects, id[:1], id[1:])
 }
 
-// readObject returns a commit or tree of the trunk, or any object that git has written loose or that was imported.
+// readObject returns a commit or tree of the trunk, or any object that git has written or that was imported.
 func (r *Repository) readObject(id gitformat.ID) (kind string, content []byte, err error) {
 	switch source := r.objects.source(id).(type) {
 	case commitContent:
@@ -174,7 +179,33 @@ func (r *Repository) readObject(id gitformat.ID) (kind string, content []byte, e
 	case file != nil:
 		return gitformat.ParseLoose(file, maxObjectSize)
 	}
-	return r.objects.importedHistory().read(id)
+	if kind, content, err = r.objects.importedHistory().read(id); errors.Is(err, errNoObject) {
+		return r.readFetched(id)
+	}
+	return kind, content, err
+}
+
+// readBlob returns a file that is small enough to merge.
+func (r *Repository) readBlob(id gitformat.ID) (content []byte, err error) {
+	source, isStored := r.objects.source(id).(*blob)
+	switch {
+	case !isStored:
+		_, content, err = r.readObject(id)
+	case source.size > hashedSize:
+		return nil, gitformat.ErrTooLarge
+	default:
+		content = make([]byte, source.size)
+		_, err = source.ReadAt(content, 0)
+	}
+	return content, errors.Join(err, r.afford(int64(len(content))))
+}
+
+// treeOf returns the tree of a commit, and any other id as it is.
+func (r *Repository) treeOf(id gitformat.ID) gitformat.ID {
+	if object, err := r.readCommit(id); err == nil {
+		return object.Tree
+	}
+	return id
 }
 
 func (r *Repository) readCommit(id gitformat.ID) (gitformat.Commit, error) {

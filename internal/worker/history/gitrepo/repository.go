@@ -62,19 +62,25 @@ type Repository struct {
 	watched   watchedFiles
 	grafted   map[string]bool
 	described Description
+	// visited has the commits that HEAD has been at since the last move, and those that the move made.
+	visited map[gitformat.ID]bool
+	// logged is the newest version that the agent has been shown a commit of, unless it has asked for a move since.
+	logged uint64
 }
 
 // state is what the files under .git are true of. It is immutable.
 type state struct {
 	trunk *trunk
 	cone  cone
-	// superseded has the commits from which branches were moved when the trunk did.
-	superseded map[gitformat.ID]bool
+	// superseded has the commits and trees that a move has left behind, with the version whose files each has.
+	// That is 0 if it may lack any file.
+	superseded map[gitformat.ID]uint64
 }
 
 // Paths within the workspace.
 const (
 	readyPath    = gitcall.OwnDir + "/ready" // it is there once the files have been written
+	givenPath    = gitcall.OwnDir + "/given" // the sparse index from which the full one was made
 	patternsPath = ".git/info/sparse-checkout"
 	trunkRef     = ".git/refs/remotes/origin/main"
 	replacements = ".git/refs/replace"
@@ -87,7 +93,7 @@ var _ branch.Repository = (*Repository)(nil)
 
 // New does nothing until the repository is used. It ends with ctx.
 func New(ctx context.Context, options Options) *Repository {
-	return &Repository{Options: options, ctx: ctx, fs: branch.FS{Branch: options.Branch}}
+	return &Repository{Options: options, ctx: ctx, fs: branch.FS{Branch: options.Branch}, visited: map[gitformat.ID]bool{}}
 }
 
 // Supply implements branch.Repository.
@@ -102,11 +108,7 @@ func (r *Repository) Supply(path string) error {
 		return err
 	}
 	if path == gitcall.FullIndex {
-		index, err := r.fullIndex(current)
-		if err != nil {
-			return err
-		}
-		return r.create(files{path: index})
+		return r.supplyFullIndex(current)
 	}
 	if commit := current.trunk.named(strings.TrimPrefix(path, ".git/")); commit != nil {
 		return r.create(files{path: line(commit.id)})

@@ -23,10 +23,9 @@ func (r *Repository) Save(save func(*pb.SavedRepository) error) error {
 	}
 	t := current.trunk
 	saved := &pb.SavedRepository{Base: t.base, Head: t.head, Cone: slices.Sorted(maps.Keys(current.cone))}
-	for id, isSuperseded := range current.superseded {
-		if isSuperseded {
-			saved.Superseded = append(saved.Superseded, id[:])
-		}
+	saved.View, saved.Name = t.view, t.name
+	for id, version := range current.superseded {
+		saved.Superseded, saved.SupersededAt = append(saved.Superseded, id[:]), append(saved.SupersededAt, version)
 	}
 	for _, c := range t.commits {
 		content, _ := r.objects.source(c.id).(commitContent) // an imported commit has none
@@ -51,12 +50,14 @@ func (r *Repository) Restore(saved *pb.SavedRepository) error {
 	if err != nil {
 		return err
 	}
-	restored := &state{trunk: t, cone: cone{}, superseded: map[gitformat.ID]bool{}}
+	restored := &state{trunk: t, cone: cone{}, superseded: map[gitformat.ID]uint64{}}
 	for _, dir := range saved.Cone {
 		restored.cone.add(dir)
 	}
-	for _, id := range saved.Superseded {
-		restored.superseded[gitformat.ID(id)] = true
+	versions := make([]uint64, len(saved.Superseded))
+	copy(versions, saved.SupersededAt)
+	for i, id := range saved.Superseded {
+		restored.superseded[gitformat.ID(id)] = versions[i]
 	}
 	if err := errors.Join(t.loadAll(restored.cone), t.loadReplaced(restored.cone)); err != nil {
 		return err
@@ -75,6 +76,10 @@ func (r *Repository) restoreTrunk(saved *pb.SavedRepository) (*trunk, error) {
 		return nil, err
 	}
 	t := r.emptyTrunk(saved.Base, saved.Head, imported)
+	if t.name, t.view = saved.Name, saved.View; len(t.view) == 0 {
+		t.view = distinct(saved.Readable)
+	}
+	defer t.built.Store(true)
 	for _, c := range saved.Commits {
 		var paths []string
 		if !c.Bulk {

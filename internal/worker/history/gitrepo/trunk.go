@@ -8,11 +8,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/history"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -33,8 +35,14 @@ func windowBase(head uint64) uint64 { return (max(head, window) - window) / wind
 // A trunk is the history up to one version as git commits, as far as the tenant may read it.
 type trunk struct {
 	r *Repository
-	// name is set if this is not the trunk, but the older commits of some files.
+	// name is part of the ids of its trees. It is set for the older commits of some files, and once the view has changed.
 	name string
+	// view has the prefixes that its trees show.
+	view []string
+	// built says that it has all its commits.
+	built atomic.Bool
+	// unixNs is when the newest landed.
+	unixNs int64
 	// The versions up to base are one commit.
 	base, head uint64
 	imported   *imported
@@ -88,13 +96,23 @@ func (r *Repository) past(head uint64) history.Past {
 
 func (r *Repository) emptyTrunk(base, head uint64, imported *imported) *trunk {
 	return &trunk{
-		r: r, base: base, head: head, imported: imported,
+		r: r, base: base, head: head, imported: imported, view: viewOf(r.Rules()),
 		changes: map[string][]int{}, directories: map[directoryKey]*directory{},
 	}
 }
 
-// newTrunk reads the records of the versions after base, and no directory.
-func (r *Repository) newTrunk(base, head uint64) (*trunk, error) {
+// viewOf returns the prefixes that a tenant may read, in order.
+func viewOf(rules access.Rules) []string {
+	if rules.CanRead("") {
+		return []string{""}
+	}
+	return distinct(slices.Concat(rules.Tenant.ReadPrefixes, rules.Tenant.WritePrefixes))
+}
+
+func distinct(list []string) []string { return slices.Compact(slices.Sorted(slices.Values(list))) }
+
+// newTrunk reads the records of the versions after base, and no directory. It follows an earlier one, or nil.
+func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error) {
 	r.shownVersion.Store(head)
 	ends, err := r.past(head).Ends(r.ctx, base+1, head)
 	for errors.Is(err, storeclient.ErrCollected) && base < head {
@@ -109,6 +127,12 @@ func (r *Repository) newTrunk(base, head uint64) (*trunk, error) {
 		return nil, err
 	}
 	t := r.emptyTrunk(base, head, imported)
+	if earlier != nil {
+		if t.name = earlier.name; !slices.Equal(t.view, earlier.view) {
+			t.name = madeUpID("view", earlier.name, t.view).String()
+		}
+	}
+	defer t.built.Store(true)
 	t.roots = imported.revisionsBefore(ends)
 	if base > 0 {
 		var date int64
@@ -153,6 +177,7 @@ func (t *trunk) addLanded(end *pb.End) error {
 		paths = nil
 	}
 	described := history.CommitOf(end)
+	t.unixNs = described.UnixNs
 	revision, isImport := t.imported.revisionIn(described.Message)
 	switch {
 	case !isImport:

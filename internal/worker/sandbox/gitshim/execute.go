@@ -59,8 +59,13 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 	return git.become()
 }
 
+var errMovedFirst = errors.New("the repository moved before the command began")
+
 func (c *command) prepare(request *gitcall.Request) (*gitcall.Reply, error) {
 	prepared, err := c.worker.call(gitcall.Prepare, request)
+	if err == nil && prepared.Outdated {
+		return nil, errMovedFirst
+	}
 	if err == nil && prepared.Grafts != "" {
 		c.options = append(c.options, "-c", "advice.graftFileDeprecated=false")
 		err = os.Setenv("GIT_GRAFT_FILE", absolute(prepared.Grafts))
@@ -102,7 +107,7 @@ func (c *command) executeWithIndex(request *gitcall.Request, index string) error
 		c.args = append(c.args, c.exclusions(request.Paths, prepared.Index)...)
 		git := c.process()
 		git.useIndex(index)
-		return git.become()
+		return c.finish(git.run())
 	}
 	changed, err := c.runOnCopy(prepared)
 	if !c.stages || changed == nil {
@@ -114,7 +119,13 @@ func (c *command) executeWithIndex(request *gitcall.Request, index string) error
 	if refusal != nil {
 		return refusal
 	}
-	return cmp.Or(lock.commit(kept.Index), err)
+	return c.finish(cmp.Or(lock.commit(kept.Index), err))
+}
+
+// finish has the worker take back a full index that a hook was given, which the command has made out of date.
+func (c *command) finish(result error) error {
+	_, err := c.worker.call(gitcall.Done, &gitcall.Request{})
+	return cmp.Or(result, err)
 }
 
 // runOnCopy runs git on an index of its own, which it returns if git changed it, even after an error.

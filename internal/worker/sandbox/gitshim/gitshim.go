@@ -117,10 +117,8 @@ func run(args []string) error {
 	if err == nil && opened.MustNotStop && !opened.Checking && !nested && c.mayRetry() {
 		return c.retry(args, opened.Trunk)
 	}
-	if err == nil && readsNames(c.name, c.args) {
-		err = c.answerNames(request, opened)
-	} else if err == nil {
-		err = c.execute(request, opened)
+	if err == nil {
+		err = c.executeCurrent(request, opened)
 	}
 	return c.reportFailure(err)
 }

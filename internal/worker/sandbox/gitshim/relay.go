@@ -101,14 +101,19 @@ type nameInput struct {
 	err     error // the one that came after them
 }
 
-// answerNames runs cat-file. When a line names what has just changed, git answers the earlier ones and ends, the
-// repository moves, and another git takes the rest.
-func (c *command) answerNames(request *gitcall.Request, opened *gitcall.Reply) error {
-	c.names = &nameInput{Reader: bufio.NewReaderSize(os.Stdin, relayBytes)}
+// executeCurrent starts a command again each time that the repository has to move first. When a line of cat-file's input
+// names what has just changed, git answers the earlier ones and ends, and another git takes the rest.
+func (c *command) executeCurrent(request *gitcall.Request, opened *gitcall.Reply) error {
+	if readsNames(c.name, c.args) {
+		c.names = &nameInput{Reader: bufio.NewReaderSize(os.Stdin, relayBytes)}
+	}
 	for {
 		try := *c
 		result := try.execute(new(*request), opened)
-		if !errors.Is(result, errOutdated) {
+		if errors.Is(result, errMovedFirst) {
+			continue
+		}
+		if !errors.Is(result, errOutdated) || c.names == nil {
 			return result
 		}
 		moved, err := c.worker.call(gitcall.Open, request)
@@ -206,9 +211,11 @@ func (c *command) showNamed(relay *worker, lines []string) error {
 			}
 		}
 	}
-	if err := c.addObjects(request, names); err != nil {
+	ids, err := c.resolve(names)
+	if err != nil {
 		return err
 	}
+	request.Objects = append(request.Objects, ids.of(names)...)
 	return relay.show(request)
 }
 

@@ -105,6 +105,8 @@ func traitsOf(name string, args []string) traits {
 		}
 	case "revert", "cherry-pick", "commit":
 		t.parents = true
+	case "update-ref", "symbolic-ref":
+		t.revisions = len(operands(args)) > 1
 	case "rm", "add", "update-index":
 		indexOnly := "--chmod"
 		if name == "rm" {

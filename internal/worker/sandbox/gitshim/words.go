@@ -56,6 +56,8 @@ func (c *command) request() *gitcall.Request {
 		ShowsTrees: c.name == "show" || c.name == "cat-file" && c.showsIDs,
 		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
+	request.OnlyPaths = c.writesOnlyPaths()
+	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
 	for _, word := range operands(c.args) {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
 	}
@@ -177,46 +179,73 @@ func stashesIn(words []string) []string {
 	return []string{"refs/stash", last, "refs/stash@{" + last + "}"}
 }
 
-// addRevisions asks git which objects the command names.
-func (c *command) addRevisions(request *gitcall.Request) error {
-	words, _ := beforeDashes(c.args)
-	var names []string
+// revisionsAmong is revisionsIn for a command's words.
+func revisionsAmong(words []string) (names []string) {
 	for _, word := range words {
 		if word == "-" {
 			word = "@{-1}"
 		}
 		names = append(names, revisionsIn(word)...)
 	}
+	return names
+}
+
+// addRevisions asks git which objects the command names.
+func (c *command) addRevisions(request *gitcall.Request) error {
+	words, _ := beforeDashes(c.args)
+	names, targets := revisionsAmong(words), revisionsAmong(c.targetWords())
 	if c.name == "stash" {
 		names = stashesIn(operands(c.args))
 	}
 	if !c.parents { // the worker always makes HEAD ready
-		names = slices.DeleteFunc(names, func(name string) bool { return name == "HEAD" })
+		isHead := func(name string) bool { return name == "HEAD" }
+		names, targets = slices.DeleteFunc(names, isHead), slices.DeleteFunc(targets, isHead)
 	}
-	return c.addObjects(request, names)
+	asked := slices.Concat(names, targets)
+	for _, name := range targets {
+		if asked = append(asked, startOf(name)); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	ids, err := c.resolve(asked)
+	request.Objects = append(request.Objects, ids.of(names)...)
+	for _, name := range targets {
+		if start := startOf(name); ids[name] != "" {
+			request.Targets = append(request.Targets, start, ids[start], ids[name])
+		}
+	}
+	return err
 }
 
-// addObjects adds the commits and trees among some names.
-func (c *command) addObjects(request *gitcall.Request, names []string) error {
+// resolved has the ids of commits and trees by their names.
+type resolved map[string]string
+
+func (r resolved) of(names []string) (ids []string) {
+	for _, name := range names {
+		if id, found := r[name]; found {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// resolve finds the commits and trees among some names.
+func (c *command) resolve(names []string) (resolved, error) {
+	ids := resolved{}
 	// Git gives up at some names, such as an upstream that is not set, and is then asked about the rest.
-	for len(names) > 0 {
+	for names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) > 0; {
 		answers, err := c.objectsNamed(names)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for i, answer := range answers {
-			id, kind, _ := strings.Cut(answer, " ")
-			if kind != "commit" && kind != "tree" {
-				continue
-			}
-			request.Objects = append(request.Objects, id)
-			if c.checksOut && !c.parents && (strings.HasPrefix(id, names[i]) || strings.Contains(names[i], "@{")) {
-				request.Literal = append(request.Literal, id)
+			if id, kind, _ := strings.Cut(answer, " "); kind == "commit" || kind == "tree" {
+				ids[names[i]] = id
 			}
 		}
 		names = names[min(len(answers), len(names)):]
 	}
-	return nil
+	return ids, nil
 }
 
 // objectsNamed returns git's answers about some names, as far as it gives any, and then an empty one.

@@ -1,0 +1,191 @@
+package gitrepo
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+)
+
+// No command takes back another run's change unless the agent asked for just that. Git could do so in two ways: by
+// writing a file that is newer in the branch than in the repository, or by going back to what the repository had
+// before it moved.
+
+var errBehind = fmt.Errorf("another run has just changed a file that this command writes, so run it again: %w", syscall.EAGAIN)
+
+// readWritten comes before git writes files without looking at them, since the index vouches for them. Their reads keep
+// the snapshot from passing a change to any. It returns errBehind if the snapshot has passed one already.
+func (c *call) readWritten(way *widening, named []gitformat.ID) error {
+	if way.differing[""] {
+		return c.dependOnSubtree("")
+	}
+	written := way
+	if c.Parents && len(c.Objects) == 1 { // of all the way there, only a renamed file may be written too
+		written = c.newWidening(way.trunk, cone{})
+		if err := errors.Join(written.addChange(named[0]), written.addComparison(c.head())); err != nil {
+			return err
+		}
+	}
+	for batch := range slices.Chunk(c.reached(written), lookupBatch) {
+		c.fs.Prefetch(slices.Clone(batch))
+		if err := c.Branch.NoteReads(batch); err != nil {
+			return err
+		}
+	}
+	version := c.Branch.Version()
+	if c.Checkout != nil || version == way.trunk.head {
+		return nil
+	}
+	newer, err := c.differingFiles(c.reached(way), way.trunk.head, version)
+	if len(newer) == 0 {
+		return err
+	}
+	if c.Nested { // the repository cannot move under the other command
+		if err := unlessOutdated(c.Branch.RefusePast(newer[0], way.trunk.head)); err != nil {
+			return err
+		}
+	}
+	return errBehind
+}
+
+// reached returns those of the differing files that the command's pathspecs may match.
+func (c *call) reached(w *widening) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.differing)), func(file string) bool {
+		return c.OnlyPaths && !slices.ContainsFunc(c.Paths, func(path string) bool { return access.Within(file, path) })
+	})
+}
+
+// checkTargets refuses a command whose words have come to mean more than the agent knows.
+func (c *call) checkTargets(current *state) error {
+	const fields = 3
+	for target := range slices.Chunk(c.Targets[:len(c.Targets)/fields*fields], fields) {
+		start, _ := gitformat.ParseID(target[1])
+		end, _ := gitformat.ParseID(target[2])
+		if err := c.checkTarget(current, target[0], start, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkTarget judges a word that starts from a name, and ends at that object or one of its ancestors.
+func (c *call) checkTarget(current *state, name string, start, end gitformat.ID) error {
+	t := current.trunk
+	if c.namesThePast(t, name, start) {
+		return nil
+	}
+	isRelative := !c.isLocal(end) && !strings.HasPrefix(start.String(), name) && (start != end || c.Parents && end == t.tip().id)
+	if isRelative && !c.Visits && (c.Parents || end != t.tip().id) && c.logged != 0 && c.logged != t.tip().version {
+		c.logged = 0
+		const why = "other runs' commits have come in since git last showed the history, and this would undo them"
+		return fmt.Errorf(why+". See git log, and run it again if you mean that: %w", syscall.EINVAL)
+	}
+	const why = "the branch has moved on from %.7s to take in other runs' commits, which this would undo"
+	if c.Parents {
+		if commit, _ := c.readCommit(end); isIntake(commit) {
+			return fmt.Errorf(why+": %w", commit.Parents[0], syscall.EINVAL)
+		}
+		return nil
+	}
+	ages := ages{walk{Repository: c.Repository}, current, map[gitformat.ID]uint64{}}
+	since, err := ages.of(start)
+	if start == c.head() || c.visited[start] && c.has(".git/refs/heads/"+name) {
+		since = t.head
+	}
+	if base, found := c.underIntake(start); found && !c.isLocal(end) { // the way there passes those commits uncounted
+		since = min(since, current.superseded[base])
+	} else if c.isLocal(end) && err == nil {
+		var age uint64
+		age, err = ages.of(end)
+		since = min(since, age)
+	}
+	if since == t.head || err != nil {
+		return err
+	}
+	undone, err := c.undoneBy(t, end, since)
+	if len(undone) == 0 {
+		return err
+	}
+	const advice = "Name a commit by HEAD or origin/main, name other files, or use git merge, git cherry-pick or git stash apply"
+	return fmt.Errorf(why+" in %q. "+advice+": %w", end, undone[0], syscall.EINVAL)
+}
+
+// namesThePast reports whether a name stands for a point of the history, and not for where the agent once was.
+func (c *call) namesThePast(t *trunk, name string, id gitformat.ID) bool {
+	tag := strings.TrimPrefix(strings.TrimPrefix(name, "refs/"), "tags/")
+	_, isImported := t.imported.Tags[tag]
+	tested, _ := c.read(".git/BISECT_EXPECTED_REV") // there is none outside git bisect
+	return isImported && !c.has(".git/refs/tags/"+tag) || t.named(name) != nil || c.Nested && string(tested) == string(line(id))
+}
+
+// underIntake returns the older commit of the trunk that a commit of the run's is built on, if there is an intake between.
+func (r *Repository) underIntake(id gitformat.ID) (base gitformat.ID, found bool) {
+	for seen := map[gitformat.ID]bool{}; r.isLocal(id) && !seen[id]; {
+		seen[id] = true
+		commit, _ := r.readCommit(id) // it may be a tree
+		if len(commit.Parents) == 0 {
+			break
+		}
+		if id = commit.Parents[0]; isIntake(commit) {
+			return id, true
+		}
+	}
+	return base, false
+}
+
+// undoneBy returns the files that have changed since a version, and that taking a commit or tree would write.
+func (c *call) undoneBy(t *trunk, id gitformat.ID, since uint64) ([]string, error) {
+	w := c.newWidening(t, cone{})
+	if err := w.addDifferences("", c.treeOf(id), c.treeOf(c.head())); err != nil {
+		return nil, err
+	}
+	written := c.reached(w)
+	if since == 0 {
+		return written, nil
+	}
+	undone, err := c.differingFiles(written, since, t.head)
+	if errors.Is(err, storeclient.ErrCollected) {
+		return written, nil
+	}
+	return undone, err
+}
+
+// ages finds the version up to which a commit or tree has other runs' changes, leaving aside any that the agent chose to
+// take back.
+type ages struct {
+	walk
+	*state
+	known map[gitformat.ID]uint64
+}
+
+func (a *ages) of(id gitformat.ID) (uint64, error) {
+	if version, found := a.superseded[id]; found {
+		return version, nil
+	}
+	if version, found := a.known[id]; found {
+		return version, nil
+	}
+	if a.visited[id] || !a.isLocal(id) {
+		return a.trunk.head, nil
+	}
+	commit, _ := a.readCommit(id) // a tree has no parents
+	if a.known[id] = 0; len(commit.Parents) == 0 || isIntake(commit) {
+		a.known[id] = a.trunk.head
+	}
+	err := a.step(commitSteps)
+	for i := 0; err == nil && i < len(commit.Parents); i++ {
+		var version uint64
+		version, err = a.of(commit.Parents[i])
+		a.known[id] = max(a.known[id], version)
+	}
+	if version, found := a.superseded[commit.Tree]; found {
+		a.known[id] = min(a.known[id], version)
+	}
+	return a.known[id], err
+}

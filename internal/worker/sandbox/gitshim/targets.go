@@ -1,0 +1,82 @@
+package gitshim
+
+import (
+	"os"
+	"slices"
+	"strings"
+)
+
+// The worker judges the commits that a command goes to, or takes back, since that may undo other runs' work. Merging or
+// picking one cannot.
+
+// targetWords returns the words that may name such a commit.
+func (c *command) targetWords() []string {
+	if c.location != workspace {
+		return nil
+	}
+	words, _ := beforeDashes(c.args)
+	named := operands(c.args)
+	switch c.name {
+	case "checkout", "switch", "restore", "reset", "read-tree", "revert":
+		return withoutNewBranch(words)
+	case "rebase":
+		return c.rebaseTargets()
+	case "update-ref", "symbolic-ref":
+		isHead := func(word string) bool { return word == "HEAD" || "ref: "+word == contentOf("HEAD") }
+		if i := slices.IndexFunc(named, isHead); i >= 0 {
+			return named[i+1 : min(i+2, len(named))]
+		}
+	}
+	return nil
+}
+
+func withoutNewBranch(words []string) []string {
+	isMaker := func(word string) bool { return word == "-B" || word == "-C" || word == "--force-create" }
+	if i := slices.IndexFunc(words, isMaker); i >= 0 {
+		return slices.Concat(words[:i], words[min(i+2, len(words)):])
+	}
+	return words
+}
+
+// rebaseTargets leaves out the upstream, on which the commits that it lacks are made again.
+func (c *command) rebaseTargets() (words []string) {
+	if hasOption(c.args, "--abort") {
+		return []string{contentOf("rebase-merge/orig-head"), contentOf("rebase-apply/orig-head")}
+	}
+	var rest []string
+	for i := 0; i < len(c.args); i++ {
+		switch word := c.args[i]; {
+		case strings.HasPrefix(word, "--onto=") || i > 0 && c.args[i-1] == "--onto":
+			words = append(words, word)
+		case slices.Contains([]string{"-x", "--exec", "-s", "--strategy", "-X", "--strategy-option"}, word):
+			i++
+		case !isOption(word):
+			rest = append(rest, word)
+		}
+	}
+	return append(words, rest[min(1, len(rest)):]...)
+}
+
+// contentOf returns nothing if the repository has no such file.
+func contentOf(file string) string {
+	content, _ := os.ReadFile(gitDir + "/" + file)
+	return strings.TrimSpace(string(content))
+}
+
+// startOf returns the name from which one such as HEAD~2 counts back.
+func startOf(name string) string {
+	if end := strings.IndexAny(name, "~^"); end > 0 && !strings.HasPrefix(name, ":") {
+		return name[:end]
+	}
+	return name
+}
+
+// writesOnlyPaths reports whether the command leaves alone all that its pathspecs do not match.
+func (c *command) writesOnlyPaths() bool {
+	_, paths := beforeDashes(c.args)
+	if hasOption(c.args, "-b", "-B", "--orphan", "--conflict", "--pathspec-from-file") {
+		return false
+	}
+	return c.name == "restore" && !hasOption(c.args, "-p", "--patch") ||
+		slices.Contains([]string{"checkout", "reset", "restore"}, c.name) && (len(paths) > 0 || len(operands(c.args)) > 1)
+}
