@@ -2331,8 +2331,11 @@ type ImportHeader struct {
 	Ticket uint64 `protobuf:"fixed64,31,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// A random text that all tries of one import share, and the number of this one, from 1. A later try takes the run
 	// over, on any gateway. Without them, the run ends with its stream.
-	ResendKey     string `protobuf:"bytes,160,opt,name=resend_key,json=resendKey,proto3" json:"resend_key,omitempty"`
-	Try           uint32 `protobuf:"varint,161,opt,name=try,proto3" json:"try,omitempty"`
+	ResendKey string `protobuf:"bytes,160,opt,name=resend_key,json=resendKey,proto3" json:"resend_key,omitempty"`
+	Try       uint32 `protobuf:"varint,161,opt,name=try,proto3" json:"try,omitempty"`
+	// The directories of the projects whose manifests the import changes. Conflict if a manifest or a lockfile
+	// was added after the base, or if one of these gains or loses a name while the import is sent.
+	ProjectDirs   []string `protobuf:"bytes,170,rep,name=project_dirs,json=projectDirs,proto3" json:"project_dirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2456,6 +2459,13 @@ func (x *ImportHeader) GetTry() uint32 {
 		return x.Try
 	}
 	return 0
+}
+
+func (x *ImportHeader) GetProjectDirs() []string {
+	if x != nil {
+		return x.ProjectDirs
+	}
+	return nil
 }
 
 // What an import holds, so that no other commit changes it meanwhile.
@@ -5448,7 +5458,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1d\n" +
 	"\n" +
-	"file_reads\x18\x04 \x03(\tR\tfileReads\"\xac\x03\n" +
+	"file_reads\x18\x04 \x03(\tR\tfileReads\"\xd0\x03\n" +
 	"\fImportHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -5464,7 +5474,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06ticket\x18\x1f \x01(\x06R\x06ticket\x12\x1e\n" +
 	"\n" +
 	"resend_key\x18\xa0\x01 \x01(\tR\tresendKey\x12\x11\n" +
-	"\x03try\x18\xa1\x01 \x01(\rR\x03tryB\a\n" +
+	"\x03try\x18\xa1\x01 \x01(\rR\x03try\x12\"\n" +
+	"\fproject_dirs\x18\xaa\x01 \x03(\tR\vprojectDirsB\a\n" +
 	"\x05_base\"T\n" +
 	"\x11ImportReservation\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12)\n" +

@@ -837,6 +837,11 @@ func (m *ImportHeader) CloneVT() *ImportHeader {
 		copy(tmpContainer, rhs)
 		r.FileReads = tmpContainer
 	}
+	if rhs := m.ProjectDirs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ProjectDirs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2990,6 +2995,15 @@ func (this *ImportHeader) EqualVT(that *ImportHeader) bool {
 	}
 	if this.Try != that.Try {
 		return false
+	}
+	if len(this.ProjectDirs) != len(that.ProjectDirs) {
+		return false
+	}
+	for i, vx := range this.ProjectDirs {
+		vy := that.ProjectDirs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6414,6 +6428,17 @@ func (m *ImportHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ProjectDirs) > 0 {
+		for iNdEx := len(m.ProjectDirs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ProjectDirs[iNdEx])
+			copy(dAtA[i:], m.ProjectDirs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProjectDirs[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.Try != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Try))
@@ -9883,6 +9908,12 @@ func (m *ImportHeader) SizeVT() (n int) {
 	}
 	if m.Try != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Try))
+	}
+	if len(m.ProjectDirs) > 0 {
+		for _, s := range m.ProjectDirs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16213,6 +16244,38 @@ func (m *ImportHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProjectDirs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProjectDirs = append(m.ProjectDirs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28088,6 +28151,42 @@ func (m *ImportHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProjectDirs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ProjectDirs = append(m.ProjectDirs, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,16 +36,25 @@ type File struct {
 // the files that take their place. If a gateway fails, files is iterated again from the start.
 // The result's receipt says whether the import committed.
 func (c *Client) Import(ctx context.Context, header *api.ImportHeader, files iter.Seq2[File, error]) (result *api.ImportResult, err error) {
-	header = cmp.Or(header, &api.ImportHeader{}).CloneVT()
-	header.ResendKey, header.Try = NewID(), 0
+	header = resendable(header)
 	err = c.untilNotLost(ctx, header.Id, func(s service, id string) (*api.Receipt, error) {
-		header.Try++
-		result, err = streamImport(ctx, s, func(send func(*api.ImportRequest) error) error {
-			return sendImport(send, header, id, files)
-		})
+		result, err = tryImport(ctx, s, header, id, files)
 		return result.GetReceipt(), err
 	})
 	return result, err
+}
+
+// resendable returns a copy of a header, for all the tries of one import.
+func resendable(header *api.ImportHeader) *api.ImportHeader {
+	header = cmp.Or(header, &api.ImportHeader{}).CloneVT()
+	header.ResendKey, header.Try = NewID(), 0
+	return header
+}
+
+// tryImport sends an import once more, under an id.
+func tryImport(ctx context.Context, s service, header *api.ImportHeader, id string, files iter.Seq2[File, error]) (*api.ImportResult, error) {
+	header.Try++
+	return streamImport(ctx, s, func(send func(*api.ImportRequest) error) error { return sendImport(send, header, id, files) })
 }
 
 // streamImport makes one call, whose messages write sends.

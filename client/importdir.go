@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
+	"fmt"
 	"os"
 	"slices"
 
@@ -24,8 +24,7 @@ type ImportOptions struct {
 	Ignored map[string]bool
 	// Progress, if set, is told how many of the folder's files have been dealt with.
 	Progress func(done, total int)
-	// Retrying, if set, is given the receipt of each try that lost to other commits, before the next begins.
-	// A folder's files then replace what those commits wrote.
+	// Retrying, if set, is given the receipt of each try of ImportPlanned that lost to other commits, before the next begins.
 	Retrying func(lost *api.Receipt)
 }
 
@@ -42,19 +41,23 @@ type Skipped struct {
 }
 
 // ImportDir lands a folder's files, permissions and symbolic links as one commit. It follows no link,
-// and sends no file that the workspace already has.
+// and sends no file that the workspace already has. If other commits change any of its paths meanwhile,
+// nothing lands, and the report's receipt names them all.
 func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOptions) (*ImportReport, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
-	var local *tree
-	result, err := c.ImportPlanned(ctx, options, func() (*api.ImportHeader, iter.Seq2[File, error], error) {
-		local = &tree{root: root, options: options, present: map[string]fingerprint{}}
-		base, err := c.readBothSides(ctx, local)
-		return &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base}, local.changes, err
-	})
+	local := &tree{root: root, options: options}
+	base, err := c.readBothSides(ctx, local)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.Import(ctx, &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base}, local.changes)
+	if err == nil && result.Receipt.GetReason() == api.ReasonConflict {
+		err = c.nameEveryConflict(ctx, local, result.Receipt)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +70,42 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 func (c *Client) readBothSides(ctx context.Context, local *tree) (base uint64, err error) {
 	var group errgroup.Group
 	group.Go(local.scan)
-	if base, err = c.Head(ctx); err == nil {
-		_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(local.options.Prefix), At: &base, EntriesOnly: true}, local.remember)
+	local.present, base, err = c.fingerprints(ctx, local.options.Prefix)
+	return base, cmp.Or(group.Wait(), err)
+}
+
+// fingerprints lists the files under a directory at the head, which it returns too.
+func (c *Client) fingerprints(ctx context.Context, dir string) (map[string]fingerprint, uint64, error) {
+	head, err := c.Head(ctx)
+	if err != nil {
+		return nil, 0, err
 	}
+	files := map[string]fingerprint{}
+	_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(dir), At: &head, EntriesOnly: true}, func(file *api.File) error {
+		name, err := api.UnquotePath(file.Entry.GetPath())
+		known := fingerprint{mode: file.Entry.GetMode(), version: file.Entry.GetVersion()}
+		copy(known.hash[:], file.Entry.GetSha256())
+		files[name] = known
+		return err
+	})
 	if errors.Is(err, ErrNotFound) {
 		err = nil
 	}
-	return base, cmp.Or(group.Wait(), err)
+	return files, head, err
+}
+
+// nameEveryConflict completes a receipt, which has only the first conflicts that the cluster came to.
+func (c *Client) nameEveryConflict(ctx context.Context, local *tree, receipt *api.Receipt) error {
+	now, _, err := c.fingerprints(ctx, local.options.Prefix)
+	if err != nil {
+		return fmt.Errorf("the import %s lost to another commit, and nothing landed: %w", receipt.Id, err)
+	}
+	named := receipt.Conflicts
+	for _, name := range local.overtaken(now) {
+		path := api.QuotePath(name)
+		if !slices.ContainsFunc(named, func(known *api.Conflict) bool { return known.Path == path }) {
+			receipt.Conflicts = append(receipt.Conflicts, &api.Conflict{Path: path, Version: now[name].version, Attempt: 1})
+		}
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 const lossesBeforeAll = 2
 
 // An ImportPlanner compares something with the workspace's head, and returns the import that would land it.
+// It is called again after other commits have changed its paths, and must then merge with them, or name them as conflicts.
 type ImportPlanner func() (*api.ImportHeader, iter.Seq2[File, error], error)
 
 // ImportPlanned imports what plan returns, all of which lies under the options' prefix. If another commit gets in between,
@@ -55,10 +56,17 @@ func lostPaths(receipt *api.Receipt) (quoted []string) {
 func (c *Client) importReserving(
 	ctx context.Context, tenant string, wanted *api.ImportReservation, plan ImportPlanner,
 ) (header *api.ImportHeader, result *api.ImportResult, err error) {
-	err = c.untilNotLost(ctx, "", func(s service, _ string) (_ *api.Receipt, err error) {
+	var files iter.Seq2[File, error]
+	var sentAs string
+	err = c.untilNotLost(ctx, "", func(s service, id string) (_ *api.Receipt, err error) {
+		if sentAs != "" { // It may have landed in the run that reserved, or else under id, if it needed a check.
+			if result, err = tryImport(ctx, s, header, sentAs, files); result.GetReceipt().GetReason() == api.ReasonWorkerLost {
+				result, err = tryImport(ctx, s, header, id, files)
+			}
+			return result.GetReceipt(), err
+		}
 		// A reservation cannot move to another gateway, so each try is a new run.
 		first := &api.ImportHeader{Id: NewID(), Tenant: tenant, Reserve: wanted}
-		header = nil
 		result, err = streamImport(ctx, s, func(send func(*api.ImportRequest) error) error {
 			return send(&api.ImportRequest{Header: first})
 		})
@@ -70,11 +78,11 @@ func (c *Client) importReserving(
 			if err := send(opening); err != nil {
 				return err
 			}
-			var files iter.Seq2[File, error]
 			if header, files, err = plan(); err != nil {
 				return visitError{err}
 			}
-			return sendImport(send, header, first.Id, files)
+			header, sentAs = resendable(header), first.Id
+			return sendImport(send, header, id, files)
 		})
 		return result.GetReceipt(), err
 	})

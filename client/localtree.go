@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -15,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -41,22 +41,15 @@ type tree struct {
 }
 
 type fingerprint struct {
-	mode uint32
-	hash [sha256.Size]byte
+	mode    uint32
+	hash    [sha256.Size]byte
+	version uint64
 }
 
 // A fileGroup is a few files of one directory, which are read together.
 type fileGroup struct {
 	dir     string
 	entries []fs.DirEntry
-}
-
-func (f *tree) remember(file *api.File) error {
-	name, err := api.UnquotePath(file.Entry.GetPath())
-	known := fingerprint{mode: file.Entry.GetMode()}
-	copy(known.hash[:], file.Entry.GetSha256())
-	f.present[name] = known
-	return err
 }
 
 func (f *tree) scan() error {
@@ -163,16 +156,32 @@ func (f *tree) changes(yield func(File, error) bool) {
 	}
 }
 
+// paths returns those of the folder's files in the workspace.
+func (f *tree) paths() map[string]bool {
+	all := make(map[string]bool, f.total)
+	for _, group := range f.groups {
+		for _, entry := range group.entries {
+			all[path.Join(f.options.Prefix, group.dir, entry.Name())] = true
+		}
+	}
+	return all
+}
+
+// overtaken returns the paths that the import would set, and that differ in a later listing of the workspace.
+func (f *tree) overtaken(now map[string]fingerprint) []string {
+	own := f.paths()
+	names := slices.DeleteFunc(slices.AppendSeq(slices.Collect(maps.Keys(now)), maps.Keys(f.present)), func(name string) bool {
+		return now[name] == f.present[name] || !own[name] && (!f.options.Delete || f.isIgnored(name))
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 func (f *tree) missing() (names []string) {
 	if !f.options.Delete {
 		return nil
 	}
-	kept := make(map[string]bool, f.total)
-	for _, group := range f.groups {
-		for _, entry := range group.entries {
-			kept[path.Join(f.options.Prefix, group.dir, entry.Name())] = true
-		}
-	}
+	kept := f.paths()
 	for name := range f.present {
 		if !kept[name] && !f.isIgnored(name) {
 			names = append(names, name)

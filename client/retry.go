@@ -21,6 +21,9 @@ import (
 // A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.
 const servedAfter = 20 * time.Second
 
+// A run that a gateway executes starts each try from nothing. So many that break off, over longer than the patience, end it.
+const brokenTries = 5
+
 // Once every gateway has failed a request, the pause before the next round doubles between these.
 const minPause, maxPause = 20 * time.Millisecond, 200 * time.Millisecond
 
@@ -36,6 +39,8 @@ type retrier struct {
 	foundGateway bool
 	// The gateway executes the request itself, so leaving it on a suspicion would lose the work.
 	ownRun bool
+	// brokenAt has the times at which tries of such a request broke off while they were being served.
+	brokenAt []time.Time
 }
 
 // next returns how long to wait after a failure, or false to give up.
@@ -108,7 +113,12 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 		}
 		// A probe that the gateway answered a while into the call shows that it was being served.
 		if time.Since(started) > servedAfter || c.gateways[current].servedAt.Load() > started.Add(time.Second).UnixNano() {
-			r.failures = 0
+			if r.failures = 0; r.ownRun && errors.Is(err, ErrUnavailable) {
+				r.brokenAt = append(r.brokenAt, time.Now())
+			}
+		}
+		if len(r.brokenAt) >= brokenTries && time.Since(r.brokenAt[0]) > c.options.Patience {
+			return fmt.Errorf("%d tries broke off, and each had to start from nothing: %w", len(r.brokenAt), err)
 		}
 		delay, again := r.next(err)
 		if !again {

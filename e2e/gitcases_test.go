@@ -37,6 +37,15 @@ var gitCases = map[string]string{
 		by revert one; is 'a b' by ls; is 2 by cat b
 		by import r --rev one; is 'a b c' by ls
 		by import r --base one --rev main; is 'a b' by ls`,
+	"a rollback": `commit 'echo 1 > a'; by import r; by import r --base HEAD --rev HEAD^; is 0 by cat a
+		land 'rm b'; r switch -c request HEAD^; commit 'echo new > c'; by import r; is 'a c' by ls; is 0 by cat a
+		by import r --rev main; is 'a c' by ls; is 1 by cat a`,
+	"a shallow history that is deepened": `commit 'echo 1 > a'; git clone -q --depth 1 file://$PWD/r job; by import job
+		is 1 by run --dry-run -- git rev-list --count HEAD; by import r; is 2 by run --dry-run -- git rev-list --count HEAD`,
+	"a tenant and the history": `by tenant set red; token=$(by tenant token red); red() { (export BRANCHYARD_TOKEN=$token; by "$@"); }
+		red import r --no-history; commit 'echo 1 > a'; by import r; commit 'echo 2 > a'
+		fails operator red import r --no-history; fails operator red import r --no-history --no-git
+		red import r; is 2 by cat a; is commit by run --dry-run -- git cat-file -t $(r rev-parse HEAD^)`,
 	"modes": `by import r; land 'chmod +x a; echo 1 > b; chmod 640 b'; commit 'echo 2 > a; chmod +x b'; by import r
 		is '755 750 2 1' by run -- sh -c 'stat -c %a a b; cat a b'`,
 	"rules": `rule NEWS append list lines; commit 'echo old > NEWS; seq 5 > list'; by import r

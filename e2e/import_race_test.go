@@ -60,19 +60,24 @@ func TestAnImportThatFailsWhileItReservesLetsGo(t *testing.T) {
 }
 
 // The rival's reservation holds back the import's commit, so the rival always lands during the import.
-func TestAFolderImportNamesTheCommitThatItReplaces(t *testing.T) {
+func TestAFolderImportLeavesTheCommitThatItLostTo(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("hot", "first\n")
 	dir := t.TempDir()
 	c.must(os.WriteFile(filepath.Join(dir, "hot"), []byte("imported\n"), 0o644))
 	rival := c.open("--reserve", "hot")
-	c.ok("branch", "exec", rival.id, "--", "sh", "-c", "echo rival > hot")
+	c.ok("branch", "exec", rival.id, "--", "sh", "-c", "echo rival > hot; touch $(seq -f new%g 150)")
 	imported := make(chan result, 1)
-	go func() { imported <- c.try("import", dir) }()
+	go func() { imported <- c.try("import", dir, "--delete") }()
 	for len(imported) == 0 && !strings.Contains(c.ok("reservations"), "parked") {
 		continue
 	}
 	c.ok("branch", "commit", rival.id)
-	contains(t, (<-imported).stderr, fmt.Sprint("hot changed during the import, in version ", c.receipt(rival.id).Version))
-	c.prints("imported\n", "cat", "hot")
+	lost := <-imported
+	contains(t, lost.stderr, fmt.Sprintf("lost hot to run %s (version %d)", rival.id, c.receipt(rival.id).Version))
+	for i := 1; i <= 150; i++ {
+		contains(t, lost.stderr, fmt.Sprintf("lost new%d ", i))
+	}
+	c.prints("rival\n", "cat", "hot")
+	c.prints("", "cat", "new150")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/gitbridge"
+	"github.com/branchyard/branchyard/internal/cli/storedhistory"
 )
 
 func newImport() *cobra.Command {
@@ -18,8 +19,8 @@ func newImport() *cobra.Command {
 		Use:   "import DIR",
 		Short: "Commit a folder's files to the workspace",
 		Long: `Commit a folder's files, permissions and symbolic links as one version, which no reader sees half of.
-Whatever a workspace cannot hold is skipped and listed. A file that another commit changes meanwhile is
-named, and then replaced. With --id, the import ends aborted instead.
+Whatever a workspace cannot hold is skipped and listed. If other commits change any of its files
+meanwhile, nothing is imported, and each of those files is named.
 
 From a git repository it takes the tracked files at a revision. A later import merges a revision into the
 workspace, from their merge base and under the merge rules. If any file conflicts, nothing is imported.
@@ -40,11 +41,7 @@ From a folder inside a repository it leaves out what git ignores.`,
 			case options.Revision != "" || options.Base != "" || options.MergeLines:
 				return UsageError("--rev, --base and --merge-lines need the top of a git repository")
 			default:
-				options.Retrying = func(lost *api.Receipt) {
-					meter.End()
-					warnOfReplacing(c.ErrOrStderr(), lost)
-				}
-				result, err = importFolder(c, options.ImportOptions, asFolder)
+				result, err = importFolder(c, options, asFolder)
 			}
 			meter.End()
 			if err != nil {
@@ -62,29 +59,23 @@ From a folder inside a repository it leaves out what git ignores.`,
 	flags.StringVar(&options.Revision, "rev", "", "the git revision to import (default HEAD)")
 	flags.StringVar(&options.Base, "base", "", "merge from this git revision, in place of the merge base")
 	flags.BoolVar(&options.MergeLines, "merge-lines", false, "merge files that have no rule line by line, as git would")
-	flags.BoolVar(&options.NoHistory, "no-history", false, "show runs none of the repository's earlier commits")
+	flags.BoolVar(&options.NoHistory, "no-history", false, "bring none of the repository's commits, and remove those that earlier imports brought")
 	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked, untracked or ignored")
 	return command
 }
 
-func importFolder(c Call, options client.ImportOptions, withIgnored bool) (_ *client.ImportReport, err error) {
+func importFolder(c Call, options gitbridge.ImportOptions, withIgnored bool) (_ *client.ImportReport, err error) {
 	if !withIgnored {
 		if options.Ignored, err = gitbridge.Ignored(c.Context(), c.Operands[0]); err != nil {
 			return nil, fmt.Errorf("cannot tell which files git ignores there (--no-git takes them all): %w", err)
 		}
 	}
-	return c.Cluster.ImportDir(c.Context(), c.Operands[0], options)
-}
-
-// warnOfReplacing names the commits that landed during a folder's import, whose changes its next try will replace.
-func warnOfReplacing(out io.Writer, lost *api.Receipt) {
-	for _, conflict := range lost.Conflicts {
-		fmt.Fprintf(out, "%s changed during the import", Inert(conflict.Path))
-		if conflict.Version != 0 {
-			fmt.Fprintf(out, ", in version %d", conflict.Version)
+	if options.NoHistory {
+		if err := storedhistory.Remove(c.Context(), c.Cluster); err != nil {
+			return nil, err
 		}
-		fmt.Fprintln(out, "; trying again, to replace it")
 	}
+	return c.Cluster.ImportDir(c.Context(), c.Operands[0], options.ImportOptions)
 }
 
 func reportImport(c Call, result *client.ImportReport) error {

@@ -97,9 +97,9 @@ func changeKind(who *caller, author string, m *pb.Mutation) string {
 	case pb.Mutation_DELETE_FILE:
 		visible, kind = who.rules.CanRead(m.Key), "delete"
 	case pb.Mutation_PUT_CONTEXT:
-		visible, kind = who.rules.CanUseContext(m.Key), "context_put"
+		visible, kind = who.rules.SeesContextChange(m.Key), "context_put"
 	case pb.Mutation_DELETE_CONTEXT:
-		visible, kind = who.rules.CanUseContext(m.Key), "context_delete"
+		visible, kind = who.rules.SeesContextChange(m.Key), "context_delete"
 	case pb.Mutation_ADD_COUNTER:
 		kind = "counter_add"
 	case pb.Mutation_SEND:

@@ -98,6 +98,9 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	if err := cmp.Or(badID, badBase, badValues, checkMessage(header.Message)); err != nil {
 		return nil, err
 	}
+	if values, err = g.admitHistory(ctx, header, values); err != nil {
+		return nil, err
+	}
 	if refusal := checkLanding(who, &api.RunSpec{}, rules); refusal != nil {
 		receipt, err := g.receiptDespite(ctx, refusal, who, tenant.Name, id)
 		return &api.ImportResult{Receipt: receipt}, err
@@ -123,8 +126,9 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	}
 	if early.needsCheck {
 		if reserved != nil { // its holds would park the worker's run, which needs an id of its own
-			reserved.abandon()
-			id, _ = runID("")
+			if reserved.abandon(); id == reserved.attempt.Run {
+				id, _ = runID("")
+			}
 		}
 		return g.importOnWorker(ctx, who, id, header, values, early)
 	}
@@ -144,10 +148,13 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		if len(header.Conflicts) > 0 {
 			return i.nameGivenConflicts(ctx, header.Conflicts, rules)
 		}
-		if err := i.holdContext(ctx, values, header.ContextReads, rules); err != nil {
+		if err := i.holdContext(ctx, values, header, rules); err != nil {
 			return err
 		}
 		if err := i.holdFiles(ctx, early.fileReads, rules); err != nil {
+			return err
+		}
+		if err := i.holdProjects(ctx, header.ProjectDirs); err != nil {
 			return err
 		}
 		source.hold = func(quoted []string) error { return i.holdFiles(ctx, quoted, rules) }
@@ -227,7 +234,7 @@ func (i *importer) run(ctx context.Context, source *upload) error {
 	}
 	for file, path := range i.needed {
 		if !i.deleted[keys.File(file)] {
-			return invalid("%q cannot be imported, since %q is a file: delete that too", path, file)
+			return cmp.Or(i.checkUnchanged(ctx, []string{file}), invalid("%q cannot be imported, since %q is a file: delete that too", path, file))
 		}
 	}
 	// A removal comes before what takes its place.

@@ -41,8 +41,10 @@ type readAhead struct {
 
 func (r *readAhead) discard() { discard(slices.Concat(r.parts...)) }
 
+func rewrites(m *pb.Mutation) bool { return m.Op == pb.Mutation_PUT_FILE && !m.Creates }
+
 func rewritesChecked(rules *policy.Policy, m *pb.Mutation) bool {
-	return m.Op == pb.Mutation_PUT_FILE && !m.Creates && rules.Lookup(m.Key).Check != ""
+	return rewrites(m) && rules.Lookup(m.Key).Check != ""
 }
 
 func uncheckable(path string) error {
@@ -106,6 +108,9 @@ func (r *readAhead) compare(ctx context.Context, base storeclient.Snapshot, file
 			changed, r.mutations = append(changed, file), append(r.mutations, m)
 			r.bytes += file.size + uint64(len(file.path))
 			r.unexpected = r.unexpected || file.expect != nil && !bytes.Equal(file.expect, oldHash)
+			if !m.Creates && (!file.merge || file.expect != nil) { // a worker would merge any file that has a rule
+				r.fileReads = append(r.fileReads, api.QuotePath(file.path))
+			}
 			continue
 		}
 		discard(files[n : n+1])
@@ -149,6 +154,10 @@ func (r *readAhead) encode(header *api.ImportHeader, values []*pb.Mutation) (_ [
 func (g *gateway) importOnWorker(
 	ctx context.Context, who *caller, id string, header *api.ImportHeader, values []*pb.Mutation, early *readAhead,
 ) (*api.ImportResult, error) {
+	values, err := keepHistoryWhole(ctx, g.stores.At(early.rules.Tenant.Name, *early.base), values)
+	if err != nil {
+		return nil, err
+	}
 	encoded, err := early.encode(header, values)
 	if err != nil {
 		return nil, err

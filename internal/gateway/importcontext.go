@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/githistory"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -28,7 +29,7 @@ func contextMutations(entries []*api.ContextEntry, rules access.Rules) (mutation
 		switch {
 		case err != nil || key == "" || given[key]:
 			return nil, invalid("the context key %q is empty, badly quoted or given twice", entry.GetKey())
-		case !rules.CanImportContext(key):
+		case !rules.CanImportContext(key) && !strings.HasPrefix(key, access.GitHistory): // see admitHistory
 			return nil, denied("the tenant %q may not change the context key %q", rules.Tenant.Name, key)
 		}
 		if err := cmp.Or(limits.Check("a key's length", int64(len(key)), limits.KeyLength), limits.Check("a value's size", int64(len(entry.Value)), limits.ValueSize)); err != nil {
@@ -43,10 +44,10 @@ func contextMutations(entries []*api.ContextEntry, rules access.Rules) (mutation
 	return mutations, nil
 }
 
-// holdContext keeps an import's context changes for its commit, and makes that depend on the keys with some prefixes.
-func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefixes []string, rules access.Rules) error {
+// holdContext keeps an import's context changes for its commit, and makes that depend on the keys that its client has read.
+func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, header *api.ImportHeader, rules access.Rules) (err error) {
 	i.held.mutations = values
-	for _, quoted := range prefixes {
+	for _, quoted := range header.ContextReads {
 		prefix, err := contextPrefix(quoted, rules)
 		if err != nil {
 			return err
@@ -63,7 +64,10 @@ func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefi
 			return conflicted{[]*api.Conflict{{Path: api.QuotePath(contextKind + prefix + "*"), Attempt: 1}}}
 		}
 	}
-	return nil
+	if !header.Restore { // a backup is restored as it is
+		i.held.mutations, err = keepHistoryWhole(ctx, i.base, values)
+	}
+	return err
 }
 
 // contextPrefix checks a prefix on whose keys an import depends.
@@ -72,10 +76,14 @@ func contextPrefix(quoted string, rules access.Rules) (string, error) {
 	if err != nil {
 		return "", invalid("%v", err)
 	}
-	if strings.HasPrefix(prefix, "private/") && !rules.CanAskContext(prefix) {
+	if strings.HasPrefix(prefix, "private/") && !mayDependOn(prefix, rules) {
 		return "", denied("the tenant %q may not read the context keys under %q", rules.Tenant.Name, prefix)
 	}
 	return prefix, nil
+}
+
+func mayDependOn(key string, rules access.Rules) bool {
+	return rules.CanAskContext(key) || key == githistory.ManifestKey
 }
 
 func contextValues(ctx context.Context, at storeclient.Snapshot, prefix string, rules access.Rules) (map[string][]byte, error) {
@@ -84,7 +92,7 @@ func contextValues(ctx context.Context, at storeclient.Snapshot, prefix string, 
 		return at.Keys(ctx, pb.Space_CONTEXT, prefix, "", true)
 	}
 	return values, patientlyEach(ctx, entries, func(entry *pb.Entry) error {
-		if rules.CanAskContext(entry.Name) {
+		if mayDependOn(entry.Name, rules) {
 			sum := sha256.Sum256(entry.Content)
 			values[entry.Name] = sum[:]
 		}

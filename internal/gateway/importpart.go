@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"maps"
@@ -11,9 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
-	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -92,6 +89,9 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 		case rewritesChecked(rules, m):
 			return uncheckable(file.path)
 		case old.GetKind() == pb.Entry_DIRECTORY:
+			if err := i.holdTree(ctx, file.path); err != nil {
+				return err
+			}
 			p.late = append(p.late, m)
 		default:
 			p.mutations = append(p.mutations, m)
@@ -102,6 +102,9 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 	}
 	if len(unexpected) > 0 {
 		return i.nameLastWriters(ctx, unexpected[:min(len(unexpected), namedConflicts)])
+	}
+	if slices.ContainsFunc(p.mutations, rewrites) { // another policy might have a check for it
+		i.dependOn(keys.Policy())
 	}
 	return i.stage(ctx, p)
 }
@@ -126,90 +129,6 @@ func (i *importer) lookupSeen(ctx context.Context, files []*uploaded, present []
 
 func unchanged(seen, present *pb.Entry) bool {
 	return seen.GetKind() == present.GetKind() && (seen.GetKind() != pb.Entry_FILE || seen.Version == present.Version)
-}
-
-// read makes the commit depend on a file, or past maxFileReads on all of the directory that the rest are under.
-func (i *importer) read(path string) {
-	const maxFileReads = 1 << 20
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if len(i.reads) < maxFileReads {
-		i.reads = append(i.reads, keys.File(path))
-		return
-	}
-	dir := keys.Parent(path)
-	if i.readDir != nil {
-		for dir = *i.readDir; !access.Within(keys.Parent(path), dir); {
-			dir = keys.Parent(dir)
-		}
-	}
-	if i.readDir == nil || *i.readDir != dir {
-		i.readDir, i.reads = new(strings.Clone(dir)), append(i.reads, keys.Tree(dir))
-	}
-}
-
-// holdFiles makes the commit depend on files that the client has read.
-func (i *importer) holdFiles(ctx context.Context, quoted []string, rules access.Rules) error {
-	paths, err := readablePaths(quoted, rules)
-	for _, path := range paths {
-		i.read(path)
-	}
-	if len(paths) == 0 || i.seen == nil {
-		return err
-	}
-	seen, errSeen := lookup(ctx, *i.seen, paths, false)
-	present, errPresent := lookup(ctx, i.base, paths, false)
-	if err := cmp.Or(errSeen, errPresent); err != nil {
-		return err
-	}
-	for n := range paths {
-		if !unchanged(seen[n], present[n]) {
-			return i.nameLastWriters(ctx, paths[n:n+1])
-		}
-	}
-	return nil
-}
-
-// nameGivenConflicts ends an import whose client could not merge some paths.
-func (i *importer) nameGivenConflicts(ctx context.Context, quoted []string, rules access.Rules) error {
-	paths, err := readablePaths(quoted[:min(len(quoted), namedConflicts)], rules)
-	if err != nil {
-		return err
-	}
-	return i.nameLastWriters(ctx, paths)
-}
-
-func readablePaths(quoted []string, rules access.Rules) (paths []string, err error) {
-	for _, text := range quoted {
-		path, err := parsePath(text)
-		if err != nil {
-			return nil, err
-		}
-		if path == "" || !rules.CanRead(path) {
-			return nil, denied("the tenant %q may not read %q", rules.Tenant.Name, path)
-		}
-		paths = append(paths, path)
-	}
-	return paths, nil
-}
-
-// nameLastWriters makes conflicts of paths that do not have the content that the client expects.
-func (i *importer) nameLastWriters(ctx context.Context, paths []string) error {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	var lost conflicted
-	for _, path := range paths {
-		page := &commitPage{request: &api.LogRequest{Limit: 1}}
-		if err := unlessCollected(i.gateway.logFile(ctx, view{i.base, &caller{}}, path, page)); err != nil {
-			return err
-		}
-		conflict := &api.Conflict{Path: api.QuotePath(path), Attempt: 1}
-		for _, last := range page.Commits {
-			conflict.Version, conflict.Run = last.Version, last.Run
-		}
-		lost.conflicts = append(lost.conflicts, conflict)
-	}
-	return lost
 }
 
 // mutationOf returns nil if a file changes nothing.

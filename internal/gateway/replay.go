@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -64,13 +65,14 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 
 func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, forGit bool, steps chan<- *step) error {
 	left, err := g.changedFiles(ctx, who, end, forGit)
+	seesChange := slices.ContainsFunc(left, func(f changedFile) bool { return f.note == nil || who.rules.SeesContextChange(f.path) })
 	for err == nil && len(left) > 0 {
 		count := min(len(left), stepFiles)
 		next := &step{at: g.stores.At(who.tenant, end.Commit.Version), files: left[:count], ready: make(chan struct{})}
 		if left = left[count:]; len(left) == 0 {
-			next.commit = publicCommit(who, end, nil)
-			// These are for whoever may see a change.
-			next.commit.Message, next.commit.Author = end.Receipt.Message, end.Receipt.Author
+			if next.commit = publicCommit(who, end, nil); seesChange {
+				next.commit.Message, next.commit.Author = end.Receipt.Message, end.Receipt.Author
+			}
 		}
 		select {
 		case steps <- next:

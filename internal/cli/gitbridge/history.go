@@ -3,6 +3,7 @@ package gitbridge
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -98,8 +99,11 @@ func (s *stream) applyNote(key string, value []byte) error {
 
 // tookFromGit reports whether what a commit wrote to a path came from git. The note is nil if the commit was no import.
 func (n *note) tookFromGit(path string) bool {
-	return n != nil && !slices.Contains(n.Local, api.QuotePath(path))
+	return n != nil && !slices.Contains(n.Local, api.QuotePath(path)) && !slices.Contains(n.Local, veiled(path))
 }
+
+// veiled stands for a path in a note, which tenants can read that may not know the path. It is no path itself.
+func veiled(path string) string { return fmt.Sprintf("/%.8x", sha256.Sum256([]byte(path))) }
 
 // join makes a revision a parent of the commit under way, if the repository has it and the branch does not.
 func (s *stream) join(revision string) error {

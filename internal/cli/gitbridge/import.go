@@ -82,7 +82,7 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 		return header, i.changes, err
 	})
 	if err == nil && result.Receipt.GetOutcome() == api.Committed {
-		err = i.sendHistory(ctx)
+		err = i.sendHistory(ctx, result.Receipt)
 	}
 	if err != nil {
 		return nil, err
@@ -136,7 +136,7 @@ func (i *importer) prepare(cluster *client.Client) (_ *api.ImportHeader, err err
 	if err != nil {
 		return nil, err
 	}
-	return header, i.attachHistory(header)
+	return header, i.attachHistory(header, bases)
 }
 
 // changes yields what the plan deletes and writes.
@@ -208,19 +208,29 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	for _, path := range p.read {
 		header.FileReads = append(header.FileReads, api.QuotePath(within(dir, path)))
 	}
+	for dir := range p.projectDirs {
+		header.ProjectDirs = append(header.ProjectDirs, api.QuotePath(dir))
+	}
 	if len(p.conflicts) > 0 || slices.Contains(bases, i.revision) && i.options.Base == "" {
 		return header, nil
 	}
 	space := ""
-	if !i.rules.CanWrite(dir) {
+	if !i.rules.CanWriteContext(noteKey("", i.revision, dir)) {
 		space = i.privateSpace()
 	}
-	n, err := i.newNote(bases)
+	undone, err := i.rolledBack(bases, space != "")
+	if err != nil {
+		return nil, err
+	}
+	n, err := i.noteWithout(undone, bases)
 	if err != nil {
 		return nil, err
 	}
 	put := func(key string, value []byte) {
 		header.Context = append(header.Context, &api.ContextEntry{Key: api.QuotePath(key), Value: value})
+	}
+	for _, revision := range undone {
+		put(noteKey(space, revision, dir), nil)
 	}
 	for path, after := range p.after {
 		before := p.before[path]
@@ -228,7 +238,7 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 			put(access.GitSubmodules+within(dir, path), []byte(tree{path: after}.submodules()[path]))
 		}
 		if i.keptContent(path, p) != nil {
-			n.Local = append(n.Local, api.QuotePath(within(dir, path)))
+			n.Local = append(n.Local, veiled(within(dir, path)))
 		}
 	}
 	for path, commit := range i.submodules {

@@ -22,11 +22,15 @@ type historyChange struct {
 	dir string
 }
 
-// planHistory sets i.history, unless the import leaves the history as it is. Only a whole SHA-1 repository that is
-// imported into the root brings one. A revision that descends from an export would bring the trunk's own commits again.
-func (i *importer) planHistory() error {
-	if i.options.Prefix != "" || !i.rules.CanImportContext(githistory.ManifestKey) {
+// planHistory sets i.history, unless the import leaves the history as it is.
+func (i *importer) planHistory(bases []string) error {
+	if i.options.NoHistory && !i.caller.Operator { // which the gateway refuses, if there is any
+		i.history = &historyChange{}
 		return nil
+	}
+	brings, err := i.bringsHistory(bases)
+	if err != nil || !brings && !i.options.NoHistory {
+		return err
 	}
 	before, err := storedhistory.Manifest(i.ctx, i.Client, i.head)
 	if errors.Is(err, client.ErrDenied) { // by a gateway that has not been upgraded yet
@@ -36,21 +40,17 @@ func (i *importer) planHistory() error {
 		return err
 	}
 	if i.options.NoHistory {
-		if len(before.Packs) > 0 {
-			i.history = &historyChange{before: before}
-		}
+		i.history = &historyChange{before: before}
 		return nil
-	}
-	promisor, err := i.repo.promisor()
-	hasRevision := slices.ContainsFunc(before.Packs, func(p githistory.Pack) bool { return p.Revision == i.revision })
-	if err != nil || hasRevision || promisor != "" || i.repo.sha256 || i.export != "" {
-		return err
 	}
 	dir, err := os.MkdirTemp("", "branchyard-history-")
 	if err != nil {
 		return err
 	}
-	after, packed, err := (&packer{repo: i.repo, dir: dir, revision: i.revision}).pack(before, historyBytes)
+	fetch := func(file githistory.File, to io.Writer) error {
+		return storedhistory.Copy(i.ctx, i.Client, i.head, file, to)
+	}
+	after, packed, err := (&packer{repo: i.repo, dir: dir, revision: i.revision, bases: bases, fetch: fetch}).pack(before, historyBytes)
 	if packed {
 		i.history = &historyChange{before, after, dir}
 		return nil
@@ -61,6 +61,20 @@ func (i *importer) planHistory() error {
 	return errors.Join(err, os.RemoveAll(dir))
 }
 
+// bringsHistory is true of the operator's import of a whole SHA-1 repository into the root. But a revision that descends from
+// an export would bring the trunk's own commits again, and one that is picked from its base would bring some that never landed.
+func (i *importer) bringsHistory(bases []string) (bool, error) {
+	promisor, err := i.repo.promisor()
+	if !i.caller.Operator || !i.rules.CanWrite("") || !i.rules.CanRead("") || i.options.Prefix != "" || promisor != "" || i.repo.sha256 || i.export != "" {
+		return false, err
+	}
+	if i.options.Base == "" || len(i.notes) == 0 && len(i.files) > 0 || err != nil { // files that came from a folder may well be the base's
+		return true, err
+	}
+	brought, err := i.importThatBrought(bases[0])
+	return brought != "", err
+}
+
 // discard removes the pack. The change may be nil.
 func (h *historyChange) discard() {
 	if h != nil && h.dir != "" {
@@ -69,8 +83,8 @@ func (h *historyChange) discard() {
 }
 
 func (h *historyChange) newFiles() []githistory.File {
-	files := h.after.Files()
-	return files[max(0, len(files)-2):]
+	stored := h.before.Files()
+	return slices.DeleteFunc(h.after.Files(), func(file githistory.File) bool { return slices.Contains(stored, file) })
 }
 
 // fitsInImport reports whether the change is small enough to land with the files. Otherwise it follows them.
@@ -118,16 +132,14 @@ func eachPart(path string, file githistory.File, visit func(*api.ContextEntry) e
 }
 
 // attachHistory adds a small change of the history to the import's own commit.
-func (i *importer) attachHistory(header *api.ImportHeader) error {
+func (i *importer) attachHistory(header *api.ImportHeader, bases []string) error {
 	if len(header.Conflicts) > 0 {
 		return nil
 	}
-	if err := i.planHistory(); err != nil || i.history == nil || !i.history.fitsInImport() {
+	if err := i.planHistory(bases); err != nil || i.history == nil || !i.history.fitsInImport() {
 		return err
 	}
-	if len(header.ContextReads) == 0 { // otherwise it conflicts with other imports already
-		header.ContextReads = []string{githistory.ManifestKey}
-	}
+	header.ContextReads = append(header.ContextReads, githistory.ManifestKey)
 	return i.history.each(func(entry *api.ContextEntry) error {
 		header.Context = append(header.Context, entry)
 		return nil
@@ -135,10 +147,11 @@ func (i *importer) attachHistory(header *api.ImportHeader) error {
 }
 
 // sendHistory sends a larger one, once the import has landed.
-func (i *importer) sendHistory(ctx context.Context) error {
+func (i *importer) sendHistory(ctx context.Context, landed *api.Receipt) error {
 	if i.history == nil || i.history.fitsInImport() {
 		return nil
 	}
+	i.history.after.Packs[len(i.history.after.Packs)-1].Landed = &landed.EndedUnixNs
 	writer := storedhistory.Writer{Cluster: i.Client, Header: &api.ImportHeader{
 		Tenant: i.options.Tenant, Message: "Import the history of " + i.revision,
 		Base: &i.head, ContextReads: []string{githistory.ManifestKey},

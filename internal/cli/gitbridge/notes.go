@@ -29,6 +29,7 @@ type note struct {
 	// Export is the newest export that the revision descends from.
 	Export string `json:"export,omitempty"`
 	// Local are the paths that the import wrote with the workspace's own content, where git stores another.
+	// They are veiled, or in the notes of release 0.4 quoted.
 	Local []string `json:"local,omitempty"`
 	// Tenant is set if some of Needs are known only to that tenant.
 	Tenant string `json:"tenant,omitempty"`
@@ -110,24 +111,35 @@ func within(dir, name string) string {
 }
 
 // whole returns the revisions that the workspace has with all their history. Unnoted is one more of them, or "".
+// Notes may need each other, since an import with --base replaces its revision's note.
 func (all notes) whole(unnoted string) map[string]bool {
-	known := map[string]bool{unnoted: unnoted != ""}
-	var check func(revision string) bool
-	check = func(revision string) bool {
-		if whole, seen := known[revision]; seen {
-			return whole
+	whole, neededBy := map[string]bool{}, map[string][]string{}
+	for revision, n := range all {
+		whole[revision] = true
+		for _, need := range n.Needs {
+			neededBy[need] = append(neededBy[need], revision)
 		}
-		n, noted := all[revision]
-		known[revision] = false // until its needs are known, in case they lead back to it
-		known[revision] = noted && !slices.ContainsFunc(n.Needs, func(need string) bool { return !check(need) }) &&
-			!slices.ContainsFunc(slices.Collect(maps.Values(n.Uses)), all.isReverted)
-		return known[revision]
 	}
-	for revision := range all {
-		check(revision)
+	if delete(whole, ""); unnoted != "" {
+		whole[unnoted] = true
 	}
-	maps.DeleteFunc(known, func(_ string, whole bool) bool { return !whole })
-	return known
+	var drop func(revision string)
+	drop = func(revision string) {
+		if !whole[revision] || revision == unnoted {
+			return
+		}
+		delete(whole, revision)
+		for _, later := range neededBy[revision] {
+			drop(later)
+		}
+	}
+	for revision, n := range all {
+		if slices.ContainsFunc(n.Needs, func(need string) bool { return !whole[need] }) ||
+			slices.ContainsFunc(slices.Collect(maps.Values(n.Uses)), all.isReverted) {
+			drop(revision)
+		}
+	}
+	return whole
 }
 
 func (all notes) isReverted(u used) bool {

@@ -1,9 +1,10 @@
 package gitbridge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,13 +12,14 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/workspace/githistory"
 )
 
 const (
 	// historyBytes is about the most history that one import brings, as the repository stores it.
 	historyBytes = 256 << 20
-	// historyTags is how many of the newest tags come with it.
+	// historyTags is how many of the newest tags come with it. As many again are kept of those that earlier imports brought.
 	historyTags = 2000
 )
 
@@ -26,62 +28,76 @@ type packer struct {
 	repo     repository
 	dir      string
 	revision string
+	// bases are those that the import merges from.
+	bases []string
+	// fetch reads a file of the stored history.
+	fetch func(githistory.File, io.Writer) error
 	// known are the revisions whose history the workspace has.
 	known []string
 }
 
 // pack returns the manifest with one more pack. It reports false if there is nothing new, or if not one commit fits.
 func (p *packer) pack(before githistory.Manifest, room int64) (after githistory.Manifest, packed bool, err error) {
-	if len(before.Packs) < githistory.MaxPacks { // otherwise one pack takes the place of all
-		after = before
-	}
-	for _, pack := range after.Packs {
-		p.known = append(p.known, pack.Revision)
-	}
-	if p.known, err = p.repo.present(p.known...); err != nil {
+	if p.known, err = p.repo.present(before.Revisions()...); err != nil {
 		return after, false, err
+	}
+	imported := githistory.Import{Revision: p.revision, Landed: new(int64)}
+	if len(p.known) > 0 && slices.Equal(p.bases, p.known[len(p.known)-1:]) {
+		if imported.Follows, err = p.followed(p.bases[0]); err != nil {
+			return after, false, err
+		}
 	}
 	own, err := p.repo.shallowCommits()
 	if err != nil {
 		return after, false, err
 	}
-	if after.Shallow, packed, err = p.cut(append(own, after.Shallow...), room); !packed {
+	ends := append(slices.Clone(own), before.Shallow...)
+	deepened, err := p.deepened(before.Unfetched, own)
+	if err != nil {
 		return after, false, err
 	}
-	if after.Tags, err = p.tags(); err != nil {
+	if len(deepened) > 0 { // git would take all that lies under a known revision for known
+		p.known, ends = nil, own
+	}
+	if ends, packed, err = p.cut(ends, room); !packed {
 		return after, false, err
 	}
-	pack, err := p.write(slices.Collect(maps.Values(after.Tags)))
-	if err == nil {
-		pack.Follows, err = p.followed()
+	tags, err := p.tags()
+	if err != nil {
+		return after, false, err
 	}
-	after.Packs = append(slices.Clone(after.Packs), pack)
+	pack, err := p.write(p.repo, strings.Join(append(slices.Sorted(maps.Values(tags)), p.wanted()), "\n"), "--revs")
+	if err != nil {
+		return after, false, err
+	}
+	pack.Import = imported
+	after = githistory.Manifest{ID: cmp.Or(before.ID, client.NewID()), Packs: append(slices.Clone(before.Packs), pack), Tags: withEarlier(tags, before.Tags)}
+	if after.Shallow, err = p.stillShallow(after.Packs, append(ends, before.Shallow...)); err != nil {
+		return after, false, err
+	}
+	after.Unfetched = slices.DeleteFunc(slices.Clone(after.Shallow), func(id string) bool {
+		return !slices.Contains(own, id) && (!slices.Contains(before.Unfetched, id) || slices.Contains(deepened, id))
+	})
+	after.Packs, err = p.compact(after.Packs)
 	return after, err == nil, err
 }
 
-// followed returns the last of the known revisions, if the new one descends from it.
-func (p *packer) followed() (string, error) {
-	if len(p.known) == 0 {
-		return "", nil
-	}
-	last := p.known[len(p.known)-1]
-	descends, err := p.repo.isAncestor(last, p.revision)
-	if !descends {
+// followed returns a revision if the new one descends from it.
+func (p *packer) followed(last string) (string, error) {
+	if descends, err := p.repo.isAncestor(last, p.revision); !descends {
 		return "", err
 	}
 	return last, nil
 }
 
-func (r repository) shallowCommits() ([]string, error) {
-	dir, err := r.commonDir()
-	if err != nil {
-		return nil, err
+// withEarlier adds to a revision's tags those of earlier imports, from which it need not descend.
+func withEarlier(tags, earlier map[string]string) map[string]string {
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(earlier))) {
+		if tags[name] == "" && len(tags) < 2*historyTags {
+			tags[name] = earlier[name]
+		}
 	}
-	listed, err := os.ReadFile(filepath.Join(dir, "shallow"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return strings.Fields(string(listed)), err
+	return tags
 }
 
 // endAt has git take some commits to have no parents.
@@ -159,19 +175,19 @@ func (p *packer) tags() (map[string]string, error) {
 	return tags, err
 }
 
-// write leaves the repository as it is. Given a name for the pack, git would first write it there.
-func (p *packer) write(tags []string) (pack githistory.Pack, err error) {
+// write packs some objects, and leaves their repository as it is. Given a name for the pack, git would first write it there.
+func (p *packer) write(from repository, wanted string, options ...string) (pack githistory.Pack, err error) {
 	file, err := os.Create(filepath.Join(p.dir, "new.pack"))
 	if err != nil {
 		return pack, err
 	}
 	defer file.Close()
 	var complaint strings.Builder
-	packing := p.repo.command("pack-objects", "--quiet", "--revs", "--delta-base-offset", "--stdout")
-	packing.Stdin = strings.NewReader(strings.Join(append(slices.Sorted(slices.Values(tags)), p.wanted()), "\n"))
+	packing := from.command(append([]string{"pack-objects", "--quiet", "--delta-base-offset", "--stdout"}, options...)...)
+	packing.Stdin = strings.NewReader(wanted)
 	packing.Stdout, packing.Stderr = file, &complaint
 	if err := packing.Run(); err != nil {
-		return pack, fmt.Errorf("git pack-objects in %s: %w: %s", p.repo.dir, err, strings.TrimSpace(complaint.String()))
+		return pack, fmt.Errorf("git pack-objects in %s: %w: %s", from.dir, err, strings.TrimSpace(complaint.String()))
 	}
 	hash, err := p.repo.run("index-pack", "--index-version=2", file.Name())
 	if err != nil {
@@ -179,7 +195,7 @@ func (p *packer) write(tags []string) (pack githistory.Pack, err error) {
 	}
 	data, errData := p.rename(hash, ".pack")
 	index, errIndex := p.rename(hash, ".idx")
-	return githistory.Pack{Revision: p.revision, Data: data, Index: index}, errors.Join(errData, errIndex)
+	return githistory.Pack{Data: data, Index: index}, errors.Join(errData, errIndex)
 }
 
 func (p *packer) rename(hash, extension string) (githistory.File, error) {

@@ -1,10 +1,43 @@
 package gitbridge
 
 import (
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
 )
+
+// These variables and settings say how to reach a remote, and change no result.
+var transportVariables = []string{"GIT_SSH", "GIT_SSL_", "GIT_ASKPASS", "GIT_TERMINAL_PROMPT"}
+
+const transportSettings = `^((url|credential|http|protocol|ssh)\.|core\.(sshcommand|askpass|gitproxy)$)`
+
+// reachOfPromisor returns, for a partial clone, the caller's transportSettings as variables.
+// Those would outrank the repository's own, so it leaves out the ones that the repository sets.
+func (r repository) reachOfPromisor() (variables []string, err error) {
+	if remote, err := r.promisor(); remote == "" {
+		return nil, err
+	}
+	query := exec.CommandContext(r.ctx, "git", "-C", r.dir, "config", "--null", "--get-regexp", transportSettings)
+	query.Env = r.environment("GIT_CONFIG_")
+	all, found, err := answer(r.output(query, "config"))
+	if !found {
+		return nil, err
+	}
+	own, _, err := r.ask("config", "--name-only", "--get-regexp", transportSettings)
+	count := 0
+	for setting := range strings.SplitSeq(strings.TrimSuffix(all, "\x00"), "\x00") {
+		key, value, hasValue := strings.Cut(setting, "\n")
+		if !hasValue {
+			value = "true"
+		}
+		if !slices.Contains(strings.Split(own, "\n"), key) {
+			variables = append(variables, fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", count, key), fmt.Sprintf("GIT_CONFIG_VALUE_%d=%s", count, value))
+			count++
+		}
+	}
+	return append(variables, fmt.Sprint("GIT_CONFIG_COUNT=", count)), err
+}
 
 // prefetch has a partial clone fetch, in one request, those of some commits' blobs that are wanted and that it lacks.
 // Git would otherwise fetch each by itself as it is read. A repository that is whole is only asked for its settings.
@@ -33,7 +66,7 @@ func (r repository) prefetch(commits []string, wanted func() map[string]bool) er
 		"-c", "fetch.negotiationAlgorithm=noop", "fetch", "--no-tags", "--no-write-fetch-head",
 		"--recurse-submodules=no", "--filter=blob:none", "--stdin", "--end-of-options", remote,
 	})...)
-	fetch.Env = r.environment("GIT_CONFIG_", "GIT_SSH", "GIT_SSL_", "GIT_ASKPASS", "GIT_TERMINAL_PROMPT")
+	fetch.Env = r.environment(append([]string{"GIT_CONFIG_"}, transportVariables...)...)
 	fetch.Stdin = strings.NewReader(missing.String())
 	_, err = r.output(fetch, "fetch")
 	return err

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
@@ -25,10 +26,11 @@ func (i *importer) judgeProjects(base, theirs tree, p *plan) (clashing []string,
 		project := merge.ProjectOf(path, roles[path].Ecosystem, func(p merge.Project) bool { return locked[p] })
 		projects[project] = append(projects[project], path)
 	}
-	for _, paths := range projects {
+	for judged, paths := range projects {
 		if !slices.ContainsFunc(paths, func(path string) bool { _, changes := p.after[path]; return changes }) {
 			continue
 		}
+		i.noteProjectDirs(judged, p)
 		var project []merge.Versions
 		needsCheck := false
 		for _, path := range paths {
@@ -55,6 +57,22 @@ func (i *importer) judgeProjects(base, theirs tree, p *plan) (clashing []string,
 		}
 	}
 	return clashing, nil
+}
+
+// noteProjectDirs notes a project's directory, those above it, and those in which it could gain a member.
+func (i *importer) noteProjectDirs(project merge.Project, p *plan) {
+	noteAbove := func(path string) {
+		for dir := keys.Parent(within(i.options.Prefix, path)); !p.projectDirs[dir]; dir = keys.Parent(dir) {
+			p.projectDirs[dir] = true
+		}
+	}
+	p.projectDirs[i.options.Prefix] = true
+	noteAbove(within(project.Dir, "manifest"))
+	for path := range i.files {
+		if project.HasMembers() && access.Within(path, project.Dir) {
+			noteAbove(path)
+		}
+	}
 }
 
 func (i *importer) match(path string) policy.Match {

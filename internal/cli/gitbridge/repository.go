@@ -45,9 +45,12 @@ type repository struct {
 	detached bool
 	// shallowFile, if set, lists the commits that git takes to have no parents.
 	shallowFile string
+	// reach has the variables with which git, in a partial clone, fetches what it finds missing.
+	reach []string
 }
 
-// open returns the repository whose top is dir. Only here do the caller's settings count: they say whose repositories to trust.
+// open returns the repository whose top is dir. Only here do the caller's settings count: they say whose repositories to trust,
+// and how to reach a partial clone's remote.
 func open(ctx context.Context, dir string) (repository, error) {
 	dir, err := realPath(dir)
 	if err != nil {
@@ -57,7 +60,9 @@ func open(ctx context.Context, dir string) (repository, error) {
 	probe := exec.CommandContext(ctx, "git", "-C", dir, "rev-parse", "--show-object-format")
 	probe.Env = r.environment("GIT_CONFIG_")
 	format, err := r.output(probe, "rev-parse")
-	r.sha256 = format == "sha256"
+	if r.sha256 = format == "sha256"; err == nil {
+		r.reach, err = r.reachOfPromisor()
+	}
 	return r, err
 }
 
@@ -89,7 +94,7 @@ func (r repository) environment(kept ...string) []string {
 
 func (r repository) command(args ...string) *exec.Cmd {
 	command := exec.CommandContext(r.ctx, "git", slices.Concat([]string{"-C", r.dir}, sealedSettings, args)...)
-	command.Env, command.SysProcAttr = append(r.environment(), sealedEnvironment...), &syscall.SysProcAttr{Setpgid: r.detached}
+	command.Env, command.SysProcAttr = slices.Concat(r.environment(transportVariables...), sealedEnvironment, r.reach), &syscall.SysProcAttr{Setpgid: r.detached}
 	if r.shallowFile != "" {
 		command.Env = append(command.Env, "GIT_SHALLOW_FILE="+r.shallowFile)
 	}
@@ -119,7 +124,10 @@ func (r repository) output(command *exec.Cmd, name string) (string, error) {
 
 // ask is run for a command that answers "no" or "none" by exiting 1.
 func (r repository) ask(args ...string) (output string, yes bool, err error) {
-	output, err = r.run(args...)
+	return answer(r.run(args...))
+}
+
+func answer(output string, err error) (_ string, yes bool, _ error) {
 	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 1 {
 		return "", false, nil
 	}

@@ -168,12 +168,14 @@ type plan struct {
 	unchanged     uint64
 	// read has the manifests and lockfiles on which the outcome rests.
 	read []string
+	// projectDirs has the directories of the workspace in which another would change it.
+	projectDirs map[string]bool
 	// mergedWith has the version of each file whose content both sides changed.
 	mergedWith []uint64
 }
 
 func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) {
-	p := &plan{before: map[string]entry{}, after: map[string]entry{}}
+	p := &plan{before: map[string]entry{}, after: map[string]entry{}, projectDirs: map[string]bool{}}
 	var goneFromBoth []string
 	for _, path := range changedPaths(base, theirs) {
 		if err := i.checkReadable(path); err != nil {

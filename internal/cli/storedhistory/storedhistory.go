@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -14,16 +15,27 @@ import (
 // BatchBytes is about how much of a history goes in one commit.
 const BatchBytes = 4 << 20
 
-// Manifest returns the one at a version, which may be empty.
+// Manifest returns the one at a version. It is empty if there is none, if it is damaged, or if one of its packs is gone.
 func Manifest(ctx context.Context, cluster *client.Client, at uint64) (githistory.Manifest, error) {
 	value, err := cluster.Context(ctx, githistory.ManifestKey, &at)
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return githistory.Manifest{}, err
+	manifest, _ := githistory.Parse(value)
+	for n := 0; err == nil && n < len(manifest.Packs); n++ {
+		_, err = cluster.Context(ctx, manifest.Packs[n].Index.Key(0), &at)
 	}
-	return githistory.Parse(value)
+	if err != nil {
+		return githistory.Manifest{}, unlessMissing(err)
+	}
+	return manifest, nil
 }
 
-// Each visits every key of the history at a version, the manifest's last.
+func unlessMissing(err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// Each visits every key of the history at a version, the manifest's last. Of a damaged history it leaves that one out.
 func Each(ctx context.Context, cluster *client.Client, at uint64, visit func(key string, value []byte)) error {
 	manifest, err := Manifest(ctx, cluster, at)
 	if len(manifest.Packs) == 0 {
@@ -32,11 +44,31 @@ func Each(ctx context.Context, cluster *client.Client, at uint64, visit func(key
 	for _, key := range append(manifest.Keys(), githistory.ManifestKey) {
 		value, err := cluster.Context(ctx, key, &at)
 		if err != nil {
-			return err
+			return unlessMissing(err)
 		}
 		visit(key, value)
 	}
 	return nil
+}
+
+// Copy writes a pack or an index.
+func Copy(ctx context.Context, cluster *client.Client, at uint64, file githistory.File, to io.Writer) error {
+	for offset := int64(0); offset < file.Size; offset += githistory.PartSize {
+		part, err := cluster.Context(ctx, file.Key(offset), &at)
+		if err == nil {
+			_, err = to.Write(part)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Remove deletes the manifest, and with it every part.
+func Remove(ctx context.Context, cluster *client.Client) error {
+	header := &api.ImportHeader{Message: "Remove the imported history", Context: []*api.ContextEntry{{Key: githistory.ManifestKey}}}
+	return (&Writer{Cluster: cluster, Header: header}).Flush(ctx)
 }
 
 // A Writer commits keys in batches. Each is an import, since no run may write them.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/githistory"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -28,7 +29,7 @@ func (j *Job) applyImport(ctx context.Context, encoded []byte) error {
 		branch.FS{Branch: then}.Prefetch(slices.Clone(group))
 		branch.FS{Branch: j.Branch}.Prefetch(slices.Clone(group))
 		for _, path := range group {
-			if err := diverged.note(path, sameVersion(then, j.Branch, path)); err != nil {
+			if err := diverged.note(path, sameIn(then, j.Branch, path, (*branch.Branch).StoredVersion)); err != nil {
 				return err
 			}
 		}
@@ -41,12 +42,13 @@ func (j *Job) applyImport(ctx context.Context, encoded []byte) error {
 	return j.redo(ctx, kept, diverged.Names)
 }
 
-func sameVersion(then, now *branch.Branch, path string) error {
-	before, err := then.StoredVersion(path)
+// sameIn returns branch.ErrDiverged if two branches give different answers about a name.
+func sameIn[T comparable](then, now *branch.Branch, name string, ask func(*branch.Branch, string) (T, error)) error {
+	before, err := ask(then, name)
 	if err != nil {
 		return err
 	}
-	after, err := now.StoredVersion(path)
+	after, err := ask(now, name)
 	if err == nil && before != after {
 		return branch.ErrDiverged
 	}
@@ -54,6 +56,9 @@ func sameVersion(then, now *branch.Branch, path string) error {
 }
 
 func sameContext(then, now *branch.Branch, prefix string) error {
+	if prefix == githistory.ManifestKey {
+		return sameIn(then, now, prefix, (*branch.Branch).Marker)
+	}
 	before, err := then.ContextList(prefix)
 	if err != nil {
 		return err

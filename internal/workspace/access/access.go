@@ -52,7 +52,7 @@ const Origins = MarkerPrefix + "origins"
 
 // CanAskContext is CanUseContext for a key that a client asks for by name. Anyone may ask for the origins.
 func (r Rules) CanAskContext(key string) bool {
-	return key == Origins || r.CanUseContext(key) || strings.HasPrefix(key, GitHistory) && r.CanRead("")
+	return key == Origins || r.CanUseContext(key) || strings.HasPrefix(key, GitHistory) && r.Operator
 }
 
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".

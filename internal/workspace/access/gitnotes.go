@@ -17,7 +17,7 @@ const (
 )
 
 // GitHistory begins the context keys that hold an imported history. No listing shows them and no run may use them.
-// A client that may read every path may ask for them by name, and one that may write every path may import them.
+// Git in every tenant's runs trusts them, and their old values may have been removed. So only the operator imports or asks for them.
 const GitHistory = MarkerPrefix + "git-history/"
 
 // GitTrailer comes before the revision in the message of a commit that imported one.
@@ -35,15 +35,21 @@ func GitNotePath(key string) (path string, isNote bool) {
 	return strings.CutPrefix(key, GitSubmodules)
 }
 
-// CanImportContext is CanWriteContext for a key that comes with an import.
+// CanImportContext is CanWriteContext for a key that comes with an import, apart from those of its history.
 func (r Rules) CanImportContext(key string) bool {
-	return r.CanWriteContext(key) || key == Origins && r.Operator ||
-		strings.HasPrefix(key, GitHistory) && r.CanWrite("") && r.CanRead("")
+	return r.CanWriteContext(key) || key == Origins && r.Operator
 }
 
 // CanWriteContext is CanUseContext, but a git note steers what imports and exports do to its path,
 // so only those who may change that path may change the note.
 func (r Rules) CanWriteContext(key string) bool {
 	path, isNote := GitNotePath(key)
-	return r.CanUseContext(key) && (!isNote || r.CanWrite(path))
+	return r.CanUseContext(key) && (!isNote || r.CanWrite(path) && r.CanRead(path))
+}
+
+// SeesContextChange reports whether changing a context key makes a commit, and so its message, the tenant's business.
+// Every import changes a note about its directory, which says nothing of whether the tenant may read what it brought.
+func (r Rules) SeesContextChange(key string) bool {
+	path, isNote := GitNotePath(key)
+	return r.CanUseContext(key) && (!isNote || r.CanRead(path))
 }
