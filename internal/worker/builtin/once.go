@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
@@ -27,9 +28,9 @@ const landedFamily = "landed the work of this snapshot"
 // FamilyLanded is the error of a run that finds its family's marker set by another.
 func FamilyLanded(by string) error { return alreadyDone(by, landedFamily) }
 
-func revertedMarker(version uint64) string {
-	return fmt.Sprintf("%sreverted/%d", access.MarkerPrefix, version)
-}
+const revertedPrefix = access.MarkerPrefix + "reverted/"
+
+func revertedMarker(version uint64) string { return revertedPrefix + strconv.FormatUint(version, 10) }
 
 func isMarker(m *pb.Mutation) bool {
 	return (m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT) && strings.HasPrefix(m.Key, access.MarkerPrefix)

@@ -78,6 +78,11 @@ func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (version
 			if end.Receipt.Tenant != revert.Tenant || end.Receipt.Bookkeeping {
 				continue
 			}
+			if cancels, err := j.cancelsLast(ctx, end, versions); err != nil {
+				return nil, err
+			} else if cancels {
+				continue
+			}
 			versions = append(versions, end.Receipt.Version)
 			if err := limits.Check("the number of commits to revert", int64(len(versions)), limits.CommitPaths); err != nil {
 				return nil, err
