@@ -27,7 +27,7 @@ const (
 // SavedRun is a snapshot. It is stored in place of a Kept, and shares no other field number with that.
 type SavedRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 2, which no Kept has.
+	// 2, or 4 if release 0.4 would misread it. No Kept has either.
 	Format uint32       `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Branch *SavedBranch `protobuf:"bytes,130,opt,name=branch,proto3" json:"branch,omitempty"`
 	// A tar archive of folders outside the workspace. Only a sandbox ever opens it.
@@ -313,8 +313,11 @@ type SavedBranch struct {
 	// How many of the reads used up the quota.
 	CountedReads uint32 `protobuf:"varint,13,opt,name=counted_reads,json=countedReads,proto3" json:"counted_reads,omitempty"`
 	// Only a branch that moves keeps these two.
-	Origin        uint64 `protobuf:"varint,14,opt,name=origin,proto3" json:"origin,omitempty"`
-	Refreshes     bool   `protobuf:"varint,15,opt,name=refreshes,proto3" json:"refreshes,omitempty"`
+	Origin        uint64     `protobuf:"varint,14,opt,name=origin,proto3" json:"origin,omitempty"`
+	Refreshes     bool       `protobuf:"varint,15,opt,name=refreshes,proto3" json:"refreshes,omitempty"`
+	DroppedWrites []*Dropped `protobuf:"bytes,30,rep,name=dropped_writes,json=droppedWrites,proto3" json:"dropped_writes,omitempty"`
+	StaleSince    uint64     `protobuf:"varint,31,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
+	Listed        []string   `protobuf:"bytes,32,rep,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +457,27 @@ func (x *SavedBranch) GetRefreshes() bool {
 	return false
 }
 
+func (x *SavedBranch) GetDroppedWrites() []*Dropped {
+	if x != nil {
+		return x.DroppedWrites
+	}
+	return nil
+}
+
+func (x *SavedBranch) GetStaleSince() uint64 {
+	if x != nil {
+		return x.StaleSince
+	}
+	return 0
+}
+
+func (x *SavedBranch) GetListed() []string {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
 type SavedEntry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Path        string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -474,6 +498,7 @@ type SavedEntry struct {
 	MergedAt    uint64                 `protobuf:"varint,16,opt,name=merged_at,json=mergedAt,proto3" json:"merged_at,omitempty"`
 	// It is among its parent's children.
 	Linked        bool `protobuf:"varint,17,opt,name=linked,proto3" json:"linked,omitempty"`
+	Probed        bool `protobuf:"varint,30,opt,name=probed,proto3" json:"probed,omitempty"`
 	TimeShown     bool `protobuf:"varint,18,opt,name=time_shown,json=timeShown,proto3" json:"time_shown,omitempty"`
 	Updated       bool `protobuf:"varint,19,opt,name=updated,proto3" json:"updated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -625,6 +650,13 @@ func (x *SavedEntry) GetMergedAt() uint64 {
 func (x *SavedEntry) GetLinked() bool {
 	if x != nil {
 		return x.Linked
+	}
+	return false
+}
+
+func (x *SavedEntry) GetProbed() bool {
+	if x != nil {
+		return x.Probed
 	}
 	return false
 }
@@ -935,9 +967,11 @@ func (x *SavedStale) GetOwnDiff() string {
 	return ""
 }
 
-// SavedMove is the rest of what an open branch needs to go on at another worker.
+// SavedMove is the rest of what a run needs to go on at another worker.
 type SavedMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Kept of a run that applies its own changes, which has no branch. The other fields are an open branch's.
+	Explored []byte `protobuf:"bytes,30,opt,name=explored,proto3" json:"explored,omitempty"`
 	// The two parts of the run's output.
 	Start         *Output     `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End           *Output     `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
@@ -980,6 +1014,13 @@ func (x *SavedMove) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SavedMove.ProtoReflect.Descriptor instead.
 func (*SavedMove) Descriptor() ([]byte, []int) {
 	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SavedMove) GetExplored() []byte {
+	if x != nil {
+		return x.Explored
+	}
+	return nil
 }
 
 func (x *SavedMove) GetStart() *Output {
@@ -1395,7 +1436,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12#\n" +
 	"\rimported_tree\x18\x04 \x01(\fR\fimportedTree\x12\x12\n" +
 	"\x04dirs\x18\x05 \x03(\tR\x04dirs\x12\x12\n" +
-	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xad\x04\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xaa\x05\n" +
 	"\vSavedBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.branchyard.cluster.SavedEntryR\aentries\x12\x1f\n" +
@@ -1414,7 +1455,11 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\adropped\x18\f \x03(\tR\adropped\x12#\n" +
 	"\rcounted_reads\x18\r \x01(\rR\fcountedReads\x12\x16\n" +
 	"\x06origin\x18\x0e \x01(\x04R\x06origin\x12\x1c\n" +
-	"\trefreshes\x18\x0f \x01(\bR\trefreshes\"\xd3\x04\n" +
+	"\trefreshes\x18\x0f \x01(\bR\trefreshes\x12B\n" +
+	"\x0edropped_writes\x18\x1e \x03(\v2\x1b.branchyard.cluster.DroppedR\rdroppedWrites\x12\x1f\n" +
+	"\vstale_since\x18\x1f \x01(\x04R\n" +
+	"staleSince\x12\x16\n" +
+	"\x06listed\x18  \x03(\tR\x06listed\"\xeb\x04\n" +
 	"\n" +
 	"SavedEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
@@ -1436,7 +1481,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x06origin\x18\x0e \x01(\tR\x06origin\x12\x18\n" +
 	"\arenames\x18\x0f \x03(\tR\arenames\x12\x1b\n" +
 	"\tmerged_at\x18\x10 \x01(\x04R\bmergedAt\x12\x16\n" +
-	"\x06linked\x18\x11 \x01(\bR\x06linked\x12\x1d\n" +
+	"\x06linked\x18\x11 \x01(\bR\x06linked\x12\x16\n" +
+	"\x06probed\x18\x1e \x01(\bR\x06probed\x12\x1d\n" +
 	"\n" +
 	"time_shown\x18\x12 \x01(\bR\ttimeShown\x12\x18\n" +
 	"\aupdated\x18\x13 \x01(\bR\aupdated\"\xb6\x01\n" +
@@ -1466,8 +1512,9 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x12\n" +
 	"\x04diff\x18\x04 \x01(\tR\x04diff\x12\x18\n" +
 	"\adropped\x18\x05 \x01(\bR\adropped\x12\x19\n" +
-	"\bown_diff\x18\x06 \x01(\tR\aownDiff\"\xb3\x02\n" +
-	"\tSavedMove\x120\n" +
+	"\bown_diff\x18\x06 \x01(\tR\aownDiff\"\xcf\x02\n" +
+	"\tSavedMove\x12\x1a\n" +
+	"\bexplored\x18\x1e \x01(\fR\bexplored\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.branchyard.cluster.OutputR\x05start\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.branchyard.cluster.OutputR\x03end\x12%\n" +
 	"\x0eoutput_dropped\x18\x03 \x01(\bR\routputDropped\x12\x1d\n" +
@@ -1530,11 +1577,12 @@ var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedCalls_Command)(nil),     // 13: branchyard.cluster.SavedCalls.Command
 	(*api.RunSpec)(nil),            // 14: branchyard.v1.RunSpec
 	(*Mutation)(nil),               // 15: branchyard.cluster.Mutation
-	(*Entry)(nil),                  // 16: branchyard.cluster.Entry
-	(*Search)(nil),                 // 17: branchyard.cluster.Search
-	(*Output)(nil),                 // 18: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),     // 19: branchyard.v1.BranchConflict
-	(*api.OutputFrame)(nil),        // 20: branchyard.v1.OutputFrame
+	(*Dropped)(nil),                // 16: branchyard.cluster.Dropped
+	(*Entry)(nil),                  // 17: branchyard.cluster.Entry
+	(*Search)(nil),                 // 18: branchyard.cluster.Search
+	(*Output)(nil),                 // 19: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 20: branchyard.v1.BranchConflict
+	(*api.OutputFrame)(nil),        // 21: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
@@ -1548,24 +1596,25 @@ var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	5,  // 8: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
 	15, // 9: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
 	6,  // 10: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	16, // 11: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	16, // 12: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	4,  // 13: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	17, // 14: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	11, // 15: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	7,  // 16: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	18, // 17: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	18, // 18: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	9,  // 19: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	13, // 20: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	19, // 21: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	12, // 22: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	20, // 23: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 11: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
+	17, // 12: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	17, // 13: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	4,  // 14: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	18, // 15: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	11, // 16: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	7,  // 17: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	19, // 18: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	19, // 19: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	9,  // 20: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	13, // 21: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	20, // 22: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	12, // 23: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	21, // 24: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }

@@ -176,6 +176,7 @@ func (m *SavedBranch) CloneVT() *SavedBranch {
 	r.CountedReads = m.CountedReads
 	r.Origin = m.Origin
 	r.Refreshes = m.Refreshes
+	r.StaleSince = m.StaleSince
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*SavedEntry, len(rhs))
 		for k, v := range rhs {
@@ -239,6 +240,18 @@ func (m *SavedBranch) CloneVT() *SavedBranch {
 		copy(tmpContainer, rhs)
 		r.Dropped = tmpContainer
 	}
+	if rhs := m.DroppedWrites; rhs != nil {
+		tmpContainer := make([]*Dropped, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DroppedWrites = tmpContainer
+	}
+	if rhs := m.Listed; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Listed = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -270,6 +283,7 @@ func (m *SavedEntry) CloneVT() *SavedEntry {
 	r.Origin = m.Origin
 	r.MergedAt = m.MergedAt
 	r.Linked = m.Linked
+	r.Probed = m.Probed
 	r.TimeShown = m.TimeShown
 	r.Updated = m.Updated
 	if rhs := m.Listing; rhs != nil {
@@ -423,6 +437,11 @@ func (m *SavedMove) CloneVT() *SavedMove {
 	r.CpuNs = m.CpuNs
 	r.Calls = m.Calls.CloneVT()
 	r.Notice = m.Notice
+	if rhs := m.Explored; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Explored = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -876,6 +895,35 @@ func (this *SavedBranch) EqualVT(that *SavedBranch) bool {
 	if this.Refreshes != that.Refreshes {
 		return false
 	}
+	if len(this.DroppedWrites) != len(that.DroppedWrites) {
+		return false
+	}
+	for i, vx := range this.DroppedWrites {
+		vy := that.DroppedWrites[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Dropped{}
+			}
+			if q == nil {
+				q = &Dropped{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.StaleSince != that.StaleSince {
+		return false
+	}
+	if len(this.Listed) != len(that.Listed) {
+		return false
+	}
+	for i, vx := range this.Listed {
+		vy := that.Listed[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -967,6 +1015,9 @@ func (this *SavedEntry) EqualVT(that *SavedEntry) bool {
 		return false
 	}
 	if this.Updated != that.Updated {
+		return false
+	}
+	if this.Probed != that.Probed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1170,6 +1221,9 @@ func (this *SavedMove) EqualVT(that *SavedMove) bool {
 		return false
 	}
 	if this.Notice != that.Notice {
+		return false
+	}
+	if string(this.Explored) != string(that.Explored) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1720,6 +1774,38 @@ func (m *SavedBranch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Listed) > 0 {
+		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Listed[iNdEx])
+			copy(dAtA[i:], m.Listed[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Listed[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if m.StaleSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleSince))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.DroppedWrites) > 0 {
+		for iNdEx := len(m.DroppedWrites) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DroppedWrites[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Refreshes {
 		i--
 		if m.Refreshes {
@@ -1888,6 +1974,18 @@ func (m *SavedEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Probed {
+		i--
+		if m.Probed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Updated {
 		i--
@@ -2432,6 +2530,15 @@ func (m *SavedMove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Explored) > 0 {
+		i -= len(m.Explored)
+		copy(dAtA[i:], m.Explored)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Explored)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.Notice) > 0 {
 		i -= len(m.Notice)
 		copy(dAtA[i:], m.Notice)
@@ -2944,6 +3051,21 @@ func (m *SavedBranch) SizeVT() (n int) {
 	if m.Refreshes {
 		n += 2
 	}
+	if len(m.DroppedWrites) > 0 {
+		for _, e := range m.DroppedWrites {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.StaleSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StaleSince))
+	}
+	if len(m.Listed) > 0 {
+		for _, s := range m.Listed {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3019,6 +3141,9 @@ func (m *SavedEntry) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Updated {
+		n += 3
+	}
+	if m.Probed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3187,6 +3312,10 @@ func (m *SavedMove) SizeVT() (n int) {
 	l = len(m.Notice)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Explored)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4831,6 +4960,91 @@ func (m *SavedBranch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refreshes = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedWrites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DroppedWrites = append(m.DroppedWrites, &Dropped{})
+			if err := m.DroppedWrites[len(m.DroppedWrites)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleSince", wireType)
+			}
+			m.StaleSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Listed = append(m.Listed, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5342,6 +5556,26 @@ func (m *SavedEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Updated = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Probed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6435,6 +6669,40 @@ func (m *SavedMove) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Notice = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Explored", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Explored = append(m.Explored[:0], dAtA[iNdEx:postIndex]...)
+			if m.Explored == nil {
+				m.Explored = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8565,6 +8833,95 @@ func (m *SavedBranch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refreshes = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedWrites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DroppedWrites = append(m.DroppedWrites, &Dropped{})
+			if err := m.DroppedWrites[len(m.DroppedWrites)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleSince", wireType)
+			}
+			m.StaleSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Listed = append(m.Listed, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9088,6 +9445,26 @@ func (m *SavedEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Updated = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Probed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10214,6 +10591,37 @@ func (m *SavedMove) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Notice = stringValue
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Explored", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Explored = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

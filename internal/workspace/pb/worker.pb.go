@@ -589,7 +589,7 @@ func (x *Queued) GetWithdraw() bool {
 // Kept is the stored form of the changes that an ended run did not commit.
 type Kept struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1.
+	// 1, or 3 if it has dropped changes, which release 0.4 would pass over.
 	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// The snapshot that the changes were made on.
 	Fork uint64 `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
@@ -601,7 +601,12 @@ type Kept struct {
 	FileReads    []string `protobuf:"bytes,20,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
 	ContextReads []string `protobuf:"bytes,21,rep,name=context_reads,json=contextReads,proto3" json:"context_reads,omitempty"`
 	// Set if the run took a snapshot or started from one. At most one run of a family lands.
-	Family        string `protobuf:"bytes,5,opt,name=family,proto3" json:"family,omitempty"`
+	Family string `protobuf:"bytes,5,opt,name=family,proto3" json:"family,omitempty"`
+	// The snapshot that the agent read, if that is not the fork. It is 0 if the cluster has no such version.
+	ReadAt  *uint64         `protobuf:"varint,6,opt,name=read_at,json=readAt,proto3,oneof" json:"read_at,omitempty"`
+	Renames []*Kept_Renames `protobuf:"bytes,7,rep,name=renames,proto3" json:"renames,omitempty"`
+	// The rest of the work, which no longer fits.
+	Dropped       []*Dropped `protobuf:"bytes,8,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +690,109 @@ func (x *Kept) GetFamily() string {
 	return ""
 }
 
+func (x *Kept) GetReadAt() uint64 {
+	if x != nil && x.ReadAt != nil {
+		return *x.ReadAt
+	}
+	return 0
+}
+
+func (x *Kept) GetRenames() []*Kept_Renames {
+	if x != nil {
+		return x.Renames
+	}
+	return nil
+}
+
+func (x *Kept) GetDropped() []*Dropped {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+// Dropped is a change that a branch gave up, because another run had changed the same name.
+type Dropped struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A path, or a key with its kind.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The snapshot that it was made on. It is 0 if the cluster has no such version.
+	Fork uint64 `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
+	// For a path, one PUT_FILE or DELETE_FILE. Its body is inline, unless there was no room for it.
+	Changes []*Mutation `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// For a path, what it held at the fork, in the same form.
+	Before *Mutation `protobuf:"bytes,4,opt,name=before,proto3" json:"before,omitempty"`
+	// The saved branch has the change in place, since its program has not heard of the drop.
+	Shown         bool `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dropped) Reset() {
+	*x = Dropped{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dropped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dropped) ProtoMessage() {}
+
+func (x *Dropped) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
+func (*Dropped) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Dropped) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Dropped) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
+func (x *Dropped) GetChanges() []*Mutation {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Dropped) GetBefore() *Mutation {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Dropped) GetShown() bool {
+	if x != nil {
+		return x.Shown
+	}
+	return false
+}
+
 // Drive passes on a call to an open branch.
 type Drive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -705,7 +813,7 @@ type Drive struct {
 
 func (x *Drive) Reset() {
 	*x = Drive{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +825,7 @@ func (x *Drive) String() string {
 func (*Drive) ProtoMessage() {}
 
 func (x *Drive) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +838,7 @@ func (x *Drive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drive.ProtoReflect.Descriptor instead.
 func (*Drive) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Drive) GetRun() string {
@@ -845,7 +953,7 @@ type Driven struct {
 
 func (x *Driven) Reset() {
 	*x = Driven{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +965,7 @@ func (x *Driven) String() string {
 func (*Driven) ProtoMessage() {}
 
 func (x *Driven) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +978,7 @@ func (x *Driven) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Driven.ProtoReflect.Descriptor instead.
 func (*Driven) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Driven) GetReply() *api.BranchReply {
@@ -897,7 +1005,7 @@ type GetLatencies struct {
 
 func (x *GetLatencies) Reset() {
 	*x = GetLatencies{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1017,7 @@ func (x *GetLatencies) String() string {
 func (*GetLatencies) ProtoMessage() {}
 
 func (x *GetLatencies) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1030,7 @@ func (x *GetLatencies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLatencies.ProtoReflect.Descriptor instead.
 func (*GetLatencies) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLatencies) GetTenant() string {
@@ -942,7 +1050,7 @@ type Latencies struct {
 
 func (x *Latencies) Reset() {
 	*x = Latencies{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1062,7 @@ func (x *Latencies) String() string {
 func (*Latencies) ProtoMessage() {}
 
 func (x *Latencies) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1075,7 @@ func (x *Latencies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latencies.ProtoReflect.Descriptor instead.
 func (*Latencies) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Latencies) GetCounts() map[uint64]uint64 {
@@ -988,7 +1096,7 @@ type MailboxUsers struct {
 
 func (x *MailboxUsers) Reset() {
 	*x = MailboxUsers{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1108,7 @@ func (x *MailboxUsers) String() string {
 func (*MailboxUsers) ProtoMessage() {}
 
 func (x *MailboxUsers) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1121,7 @@ func (x *MailboxUsers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxUsers.ProtoReflect.Descriptor instead.
 func (*MailboxUsers) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MailboxUsers) GetName() string {
@@ -1041,7 +1149,7 @@ type Output_Frame struct {
 
 func (x *Output_Frame) Reset() {
 	*x = Output_Frame{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1161,7 @@ func (x *Output_Frame) String() string {
 func (*Output_Frame) ProtoMessage() {}
 
 func (x *Output_Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,6 +1194,51 @@ func (x *Output_Frame) GetAttempt() uint32 {
 func (x *Output_Frame) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+// Renames has paths that files were moved between. Their changes are all made, or none is.
+type Kept_Renames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept_Renames) Reset() {
+	*x = Kept_Renames{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept_Renames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept_Renames) ProtoMessage() {}
+
+func (x *Kept_Renames) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept_Renames.ProtoReflect.Descriptor instead.
+func (*Kept_Renames) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *Kept_Renames) GetPaths() []string {
+	if x != nil {
+		return x.Paths
 	}
 	return nil
 }
@@ -1145,7 +1298,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
 	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
-	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xef\x01\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xad\x03\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
@@ -1154,7 +1307,20 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
 	"file_reads\x18\x14 \x03(\tR\tfileReads\x12#\n" +
 	"\rcontext_reads\x18\x15 \x03(\tR\fcontextReads\x12\x16\n" +
-	"\x06family\x18\x05 \x01(\tR\x06family\"\xca\x02\n" +
+	"\x06family\x18\x05 \x01(\tR\x06family\x12\x1c\n" +
+	"\aread_at\x18\x06 \x01(\x04H\x00R\x06readAt\x88\x01\x01\x12:\n" +
+	"\arenames\x18\a \x03(\v2 .branchyard.cluster.Kept.RenamesR\arenames\x125\n" +
+	"\adropped\x18\b \x03(\v2\x1b.branchyard.cluster.DroppedR\adropped\x1a\x1f\n" +
+	"\aRenames\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05pathsB\n" +
+	"\n" +
+	"\b_read_at\"\xb5\x01\n" +
+	"\aDropped\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\x126\n" +
+	"\achanges\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\achanges\x124\n" +
+	"\x06before\x18\x04 \x01(\v2\x1c.branchyard.cluster.MutationR\x06before\x12\x14\n" +
+	"\x05shown\x18\x05 \x01(\bR\x05shown\"\xca\x02\n" +
 	"\x05Drive\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x120\n" +
@@ -1190,7 +1356,7 @@ func file_branchyard_cluster_worker_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_worker_proto_rawDescData
 }
 
-var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Execute)(nil),              // 0: branchyard.cluster.Execute
 	(*Executed)(nil),             // 1: branchyard.cluster.Executed
@@ -1200,49 +1366,55 @@ var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Await)(nil),                // 5: branchyard.cluster.Await
 	(*Queued)(nil),               // 6: branchyard.cluster.Queued
 	(*Kept)(nil),                 // 7: branchyard.cluster.Kept
-	(*Drive)(nil),                // 8: branchyard.cluster.Drive
-	(*Driven)(nil),               // 9: branchyard.cluster.Driven
-	(*GetLatencies)(nil),         // 10: branchyard.cluster.GetLatencies
-	(*Latencies)(nil),            // 11: branchyard.cluster.Latencies
-	(*MailboxUsers)(nil),         // 12: branchyard.cluster.MailboxUsers
-	(*Output_Frame)(nil),         // 13: branchyard.cluster.Output.Frame
-	nil,                          // 14: branchyard.cluster.Latencies.CountsEntry
-	(*api.RunSpec)(nil),          // 15: branchyard.v1.RunSpec
-	(*Move)(nil),                 // 16: branchyard.cluster.Move
-	(Response_Status)(0),         // 17: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),          // 18: branchyard.v1.Receipt
-	(*Refusal)(nil),              // 19: branchyard.cluster.Refusal
-	(*Fence)(nil),                // 20: branchyard.cluster.Fence
-	(*Mutation)(nil),             // 21: branchyard.cluster.Mutation
-	(*api.ExecRequest)(nil),      // 22: branchyard.v1.ExecRequest
-	(*api.ExecInputRequest)(nil), // 23: branchyard.v1.ExecInputRequest
-	(*api.CommitRequest)(nil),    // 24: branchyard.v1.CommitRequest
-	(*api.CloseRequest)(nil),     // 25: branchyard.v1.CloseRequest
-	(*api.ExtendRequest)(nil),    // 26: branchyard.v1.ExtendRequest
-	(*api.BranchReply)(nil),      // 27: branchyard.v1.BranchReply
+	(*Dropped)(nil),              // 8: branchyard.cluster.Dropped
+	(*Drive)(nil),                // 9: branchyard.cluster.Drive
+	(*Driven)(nil),               // 10: branchyard.cluster.Driven
+	(*GetLatencies)(nil),         // 11: branchyard.cluster.GetLatencies
+	(*Latencies)(nil),            // 12: branchyard.cluster.Latencies
+	(*MailboxUsers)(nil),         // 13: branchyard.cluster.MailboxUsers
+	(*Output_Frame)(nil),         // 14: branchyard.cluster.Output.Frame
+	(*Kept_Renames)(nil),         // 15: branchyard.cluster.Kept.Renames
+	nil,                          // 16: branchyard.cluster.Latencies.CountsEntry
+	(*api.RunSpec)(nil),          // 17: branchyard.v1.RunSpec
+	(*Move)(nil),                 // 18: branchyard.cluster.Move
+	(Response_Status)(0),         // 19: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),          // 20: branchyard.v1.Receipt
+	(*Refusal)(nil),              // 21: branchyard.cluster.Refusal
+	(*Fence)(nil),                // 22: branchyard.cluster.Fence
+	(*Mutation)(nil),             // 23: branchyard.cluster.Mutation
+	(*api.ExecRequest)(nil),      // 24: branchyard.v1.ExecRequest
+	(*api.ExecInputRequest)(nil), // 25: branchyard.v1.ExecInputRequest
+	(*api.CommitRequest)(nil),    // 26: branchyard.v1.CommitRequest
+	(*api.CloseRequest)(nil),     // 27: branchyard.v1.CloseRequest
+	(*api.ExtendRequest)(nil),    // 28: branchyard.v1.ExtendRequest
+	(*api.BranchReply)(nil),      // 29: branchyard.v1.BranchReply
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
-	15, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	16, // 1: branchyard.cluster.Execute.move:type_name -> branchyard.cluster.Move
-	17, // 2: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	18, // 3: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	19, // 4: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	17, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
+	18, // 1: branchyard.cluster.Execute.move:type_name -> branchyard.cluster.Move
+	19, // 2: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	20, // 3: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	21, // 4: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
 	3,  // 5: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	13, // 6: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	20, // 7: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
-	21, // 8: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
-	22, // 9: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
-	23, // 10: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
-	24, // 11: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
-	25, // 12: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
-	26, // 13: branchyard.cluster.Drive.extend:type_name -> branchyard.v1.ExtendRequest
-	27, // 14: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
-	14, // 15: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 6: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	22, // 7: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	23, // 8: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	15, // 9: branchyard.cluster.Kept.renames:type_name -> branchyard.cluster.Kept.Renames
+	8,  // 10: branchyard.cluster.Kept.dropped:type_name -> branchyard.cluster.Dropped
+	23, // 11: branchyard.cluster.Dropped.changes:type_name -> branchyard.cluster.Mutation
+	23, // 12: branchyard.cluster.Dropped.before:type_name -> branchyard.cluster.Mutation
+	24, // 13: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
+	25, // 14: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
+	26, // 15: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
+	27, // 16: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
+	28, // 17: branchyard.cluster.Drive.extend:type_name -> branchyard.v1.ExtendRequest
+	29, // 18: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
+	16, // 19: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_worker_proto_init() }
@@ -1252,7 +1424,8 @@ func file_branchyard_cluster_worker_proto_init() {
 	}
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_sequencer_proto_init()
-	file_branchyard_cluster_worker_proto_msgTypes[8].OneofWrappers = []any{
+	file_branchyard_cluster_worker_proto_msgTypes[7].OneofWrappers = []any{}
+	file_branchyard_cluster_worker_proto_msgTypes[9].OneofWrappers = []any{
 		(*Drive_Exec)(nil),
 		(*Drive_Input)(nil),
 		(*Drive_Commit)(nil),
@@ -1265,7 +1438,7 @@ func file_branchyard_cluster_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_worker_proto_rawDesc), len(file_branchyard_cluster_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
