@@ -126,6 +126,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [ambiguous-diffs](ambiguous-diffs.md) | What if a change has more than one diff? |
 | [projects-and-large-reverts](projects-and-large-reverts.md) | How are a manifest and its lockfile judged without a tool's reads, and how does a large revert land? |
 | [git-import-as-a-merge](git-import-as-a-merge.md) | How do pull requests land in any order? |
+| [guarding-the-imported-history](guarding-the-imported-history.md) | Who may change the history that git shows in runs, and what keeps it whole? |
 | **Checks** | |
 | [witnesses](witnesses.md) | How does the checker know what an agent saw? |
 | [judging-fairness](judging-fairness.md) | How are shares judged from clients' records? |

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cli/gitbridge"
 	"github.com/branchyard/branchyard/internal/workspace/patch"
 )
 
@@ -37,7 +38,14 @@ git apply takes, binary and large files included.`,
 			}
 			out := bufio.NewWriter(c.OutOrStdout())
 			files, values := []map[string]any{}, []map[string]any{}
+			endings := gitbridge.NewLineEndings(c.Context(), c.Cluster)
+			defer endings.Close()
 			err := c.Cluster.Diff(c.Context(), request, func(diff *api.FileDiff) error {
+				if request.Whole {
+					if err := endings.Clean(c.Context(), diff); err != nil {
+						return err
+					}
+				}
 				switch value := diff.Value; {
 				case value != nil && WantsJSON(c.Command):
 					values = append(values, withContent(map[string]any{"key": value.Key, "kind": value.Kind, "amount": value.Amount}, "value", value.Value))

@@ -47,6 +47,11 @@ func (i *importer) planHistory(bases []string) error {
 	if err != nil {
 		return err
 	}
+	for path := range i.plan.after {
+		if i.match(path).Check != "" { // which may change what lands
+			bases = nil
+		}
+	}
 	fetch := func(file githistory.File, to io.Writer) error {
 		return storedhistory.Copy(i.ctx, i.Client, i.head, file, to)
 	}

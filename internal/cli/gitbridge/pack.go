@@ -28,7 +28,7 @@ type packer struct {
 	repo     repository
 	dir      string
 	revision string
-	// bases are those that the import merges from.
+	// bases are those from which the import lands just the revision's changes.
 	bases []string
 	// fetch reads a file of the stored history.
 	fetch func(githistory.File, io.Writer) error

@@ -194,8 +194,8 @@ func changedMatches(then, now *branch.Branch, pattern string) (changed []string,
 }
 
 func (j *Job) redoValue(ctx context.Context, fork branch.Snapshot, m *pb.Mutation) error {
-	if isGitHistory(m) {
-		return j.Branch.SetMarker(m.Key, string(m.Value))
+	if isGitHistory(m) { // which only the import itself changes, since only that depends on the manifest
+		return nil
 	}
 	if isMarker(m) {
 		return j.redoMarker(m)

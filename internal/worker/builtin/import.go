@@ -39,6 +39,13 @@ func (j *Job) applyImport(ctx context.Context, encoded []byte) error {
 			return err
 		}
 	}
+	for _, m := range kept.Mutations {
+		if isMarker(m) && isGitHistory(m) {
+			if err := j.Branch.SetMarker(m.Key, string(m.Value)); err != nil {
+				return err
+			}
+		}
+	}
 	return j.redo(ctx, kept, diverged.Names)
 }
 

@@ -20,6 +20,7 @@ func (s *session) addRepository(socket Socket) error {
 	options := gitrepo.Options{
 		Branch: s.branch, Stores: s.host.Stores, Cache: s.host.GitCache, Memory: s.host.Memory.For(s.spec.Tenant),
 		Rules:       func() access.Rules { return access.Rules{Tenant: s.currentTenant()} },
+		Head:        func() uint64 { return s.attempt.Load().head },
 		ReadHistory: func() { s.readHistory.Store(true) },
 	}
 	if check, isCheck := socket.(checkoutSocket); isCheck {

@@ -6,11 +6,9 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
-	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/githistory"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -19,64 +17,87 @@ import (
 // not read them all.
 type imported struct {
 	githistory.Manifest
-	revisions []gitformat.ID
-	packs     []gitformat.Pack
-	files     map[string]importedFile
+	packs []gitformat.Pack
+	files map[string]importedFile
+	// removed says that the operator has removed it since. Git is shown none of it.
+	removed bool
 }
 
-func (r *Repository) openImported(version uint64) (*imported, error) {
-	history := &imported{files: map[string]importedFile{}}
-	if r.Rules().CanRead("") {
-		value, _, err := r.at(version).ContextGet(r.ctx, githistory.ManifestKey)
-		if err != nil {
-			return nil, err
-		}
-		if history.Manifest, err = githistory.Parse(value); err != nil {
-			return nil, err
-		}
+// openImported returns the history at a version, and serves it to git unless it has been removed.
+func (r *Repository) openImported(version uint64) (history *imported, err error) {
+	history = &imported{files: map[string]importedFile{}}
+	if history.Manifest, err = r.manifestAt(version); err != nil {
+		return nil, err
 	}
 	for _, pack := range history.Packs {
-		revision, valid := gitformat.ParseID(pack.Revision)
-		if !valid || !isPackName(pack.Data.Name) || !isPackName(pack.Index.Name) {
-			return nil, fmt.Errorf("the manifest of the imported history: %w", gitformat.ErrMalformed)
-		}
 		data, index := importedFile{r, pack.Data, version}, importedFile{r, pack.Index, version}
 		history.files[pack.Data.Name], history.files[pack.Index.Name] = data, index
 		recent := packObjects{r.Cache, pack.Data.Name}
 		history.packs = append(history.packs, gitformat.Pack{Data: data, Index: index, Recent: recent})
-		history.revisions = append(history.revisions, revision)
+	}
+	if head := r.Head(); head > version && history.ID != "" {
+		newest, err := r.manifestAt(head)
+		if err != nil {
+			return nil, err
+		}
+		history.removed = newest.ID != history.ID
 	}
 	r.objects.mu.Lock()
 	defer r.objects.mu.Unlock()
-	r.objects.imported = history
+	r.objects.imported = history.unlessRemoved()
 	return history, nil
 }
 
-// revisionIn returns the revision that a commit's message says it imported, if its history is here.
-func (i *imported) revisionIn(message string) (gitformat.ID, bool) {
-	lastLine := message[strings.LastIndexByte(message, '\n')+1:]
-	text, isImport := strings.CutPrefix(lastLine, access.GitTrailer)
-	if !isImport {
-		return gitformat.ID{}, false
+func (i *imported) unlessRemoved() *imported {
+	if i.removed {
+		return &imported{}
 	}
-	revision, _ := gitformat.ParseID(text)
-	return revision, slices.Contains(i.revisions, revision)
+	return i
 }
 
-func (i *imported) fastForwards(from, to gitformat.ID) bool {
-	return i.Packs[slices.Index(i.revisions, to)].Follows == from.String()
+// manifestAt returns an empty one in place of one that is damaged.
+func (r *Repository) manifestAt(version uint64) (none githistory.Manifest, _ error) {
+	if !r.Rules().CanRead("") {
+		return none, nil
+	}
+	value, _, err := r.at(version).ContextGet(r.ctx, githistory.ManifestKey)
+	manifest, _ := githistory.Parse(value)
+	verdict := cacheKey{space: pb.Space_CONTEXT, name: gitformat.Hash("manifest", value).String()}
+	if _, whole := r.Cache.get(verdict); whole || len(manifest.Packs) == 0 {
+		return manifest, err
+	}
+	stored, err := githistory.StoredKeys(r.ctx, r.at(version).ContextList)
+	if err != nil || manifest.CheckWhole(stored) != nil {
+		return none, err
+	}
+	r.Cache.put(verdict, []byte("whole"))
+	return manifest, nil
 }
 
-// revisionsBefore returns the revisions that none of some commits imported.
-func (i *imported) revisionsBefore(ends []*pb.End) []gitformat.ID {
-	revisions := slices.Clone(i.revisions)
-	for _, end := range ends {
-		if later, isImport := i.revisionIn(end.Receipt.Message); isImport {
-			revisions = slices.DeleteFunc(revisions, func(id gitformat.ID) bool { return id == later })
+// leaveHistory adds the files with which git does without a history that an earlier trunk had, and this one has not.
+// The earlier trunk's own commits stay, without their parents, since a stash or a branch may rest on one.
+func (t *trunk) leaveHistory(earlier *trunk, written files) error {
+	old := earlier.imported
+	if old.ID == "" || old.ID == t.imported.ID || !t.r.Rules().CanRead("") {
+		return nil
+	}
+	for _, c := range earlier.commits {
+		if !slices.ContainsFunc(t.commits, func(kept *commit) bool { return kept.id == c.id }) {
+			written[".git/shallow"] = append(written[".git/shallow"], line(c.id)...)
+		}
+		if c.importedTree == (gitformat.ID{}) {
+			continue
+		}
+		_, content, err := old.read(c.id)
+		if err == nil {
+			err = t.r.register(c.id, commitContent(content), commitBytes+len(content))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	slices.Reverse(revisions)
-	return revisions
+	written[".git/packed-refs"] = t.imported.tags()
+	return nil
 }
 
 // tags returns the file packed-refs.

@@ -36,7 +36,7 @@ func (r *Repository) catchUp(named []string, always bool) error {
 		return err
 	}
 	current, version := r.current.Load(), r.Branch.Version()
-	if !slices.Equal(current.trunk.view, viewOf(r.Rules())) {
+	if !slices.Equal(current.trunk.view, viewOf(r.Rules())) || current.trunk.imported.removed {
 		return r.move(current, version)
 	}
 	if version == current.trunk.head {
@@ -93,6 +93,9 @@ func (r *Repository) move(current *state, version uint64) error {
 	}
 	next := &state{to, current.cone, current.superseded}
 	written, err := r.describe(next)
+	if err == nil {
+		err = to.leaveHistory(from, written)
+	}
 	if err != nil {
 		return err
 	}

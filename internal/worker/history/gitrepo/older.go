@@ -33,7 +33,8 @@ func (c *call) graftOlder(t *trunk) error {
 		return err
 	}
 	older := c.emptyTrunk(0, ends[len(ends)-1].Commit.Version, t.imported)
-	older.name, older.roots = name, t.imported.revisionsBefore(ends)
+	older.name = name
+	older.findImports(ends)
 	var last uint64
 	for _, end := range ends {
 		if version := end.Commit.Version; version > last+1 {

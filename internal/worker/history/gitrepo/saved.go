@@ -63,7 +63,7 @@ func (r *Repository) Restore(saved *pb.SavedRepository) error {
 		return err
 	}
 	r.current.Store(restored)
-	if r.Branch.Origin() == t.head {
+	if r.Branch.Origin() == t.head && !t.imported.removed {
 		return nil
 	}
 	return r.Follow()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
@@ -167,11 +166,4 @@ func (t *table) takeOutdated() (dirs []string) {
 		}
 	}
 	return dirs
-}
-
-// isPackName accepts the names that git gives a pack and its index.
-func isPackName(name string) bool {
-	stem, extension, _ := strings.Cut(strings.TrimPrefix(name, "pack-"), ".")
-	_, isID := gitformat.ParseID(stem)
-	return isID && (extension == "pack" || extension == "idx")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/history"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/githistory"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -46,6 +47,8 @@ type trunk struct {
 	// The versions up to base are one commit.
 	base, head uint64
 	imported   *imported
+	// imports has what the versions after base imported.
+	imports map[uint64]githistory.Import
 	// roots are the parents of the oldest commit: the revisions that were imported before it.
 	roots []gitformat.ID
 	// commits are oldest first, and never empty.
@@ -126,14 +129,14 @@ func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error)
 	if err != nil {
 		return nil, err
 	}
-	t := r.emptyTrunk(base, head, imported)
+	t := r.emptyTrunk(base, head, imported.unlessRemoved())
 	if earlier != nil {
 		if t.name = earlier.name; !slices.Equal(t.view, earlier.view) {
 			t.name = madeUpID("view", earlier.name, t.view).String()
 		}
 	}
 	defer t.built.Store(true)
-	t.roots = imported.revisionsBefore(ends)
+	t.findImports(ends)
 	if base > 0 {
 		var date int64
 		if len(ends) > 0 {
@@ -178,11 +181,12 @@ func (t *trunk) addLanded(end *pb.End) error {
 	}
 	described := history.CommitOf(end)
 	t.unixNs = described.UnixNs
-	revision, isImport := t.imported.revisionIn(described.Message)
+	imported, isImport := t.imports[described.Version]
+	revision := revisionOf(imported)
 	switch {
 	case !isImport:
 		return t.add(described, paths, nil)
-	case len(t.commits) > 0 && !t.imported.fastForwards(t.tip().id, revision):
+	case len(t.commits) > 0 && imported.Follows != t.tip().id.String():
 		return t.add(described, paths, []gitformat.ID{revision})
 	}
 	original, err := t.r.readCommit(revision)

@@ -1,0 +1,7 @@
+# A snapshot showed removed history
+
+- **Who found it.** A tester of features used together, a model that wrote none of the code.
+- **How it showed.** A run from a stale snapshot found a deleted password with `git log -p`.
+- **Cause.** A run opened the history at its own version.
+- **Fix.** A history has an id. A run is shown it only if the head still has that one when its attempt starts, and a restored repository is moved off it first.
+- **Test.** [faults/crossings/snapshot-shows-removed-history.sh](../../faults/crossings/snapshot-shows-removed-history.sh).
