@@ -1283,7 +1283,10 @@ type CommitRequest struct {
 	// Names this one request to commit, as in ExecRequest.
 	Call string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	// Replaces the run's commit message.
-	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// A conflict counts as heard only once the call is repeated with heard set. Otherwise it does once it has been sent.
+	Confirms      bool `protobuf:"varint,4,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	Heard         bool `protobuf:"varint,5,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,6 +1340,20 @@ func (x *CommitRequest) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *CommitRequest) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
+func (x *CommitRequest) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
 }
 
 type CloseRequest struct {
@@ -3210,7 +3227,9 @@ type FileDiff struct {
 	// Set, in place of all the rest, for a kept change that is not a file's.
 	Value *Change `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Set, in place of all the rest, for the next bytes of the last file: all of before, and then all of after.
-	Part          []byte `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
+	Part []byte `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
+	// It is a kept change that no longer fits, and the cluster has no version with the file that it was made to.
+	ForkGone      bool `protobuf:"varint,7,opt,name=fork_gone,json=forkGone,proto3" json:"fork_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3285,6 +3304,13 @@ func (x *FileDiff) GetPart() []byte {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *FileDiff) GetForkGone() bool {
+	if x != nil {
+		return x.ForkGone
+	}
+	return false
 }
 
 // ReplayRequest names the versions above after, up to and including last.
@@ -5383,11 +5409,13 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x12\n" +
-	"\x04kill\x18\x06 \x01(\bR\x04kill\"M\n" +
+	"\x04kill\x18\x06 \x01(\bR\x04kill\"\x7f\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x1e\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1a\n" +
+	"\bconfirms\x18\x04 \x01(\bR\bconfirms\x12\x14\n" +
+	"\x05heard\x18\x05 \x01(\bR\x05heard\"\x1e\n" +
 	"\fCloseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xd9\x02\n" +
 	"\vBranchReply\x120\n" +
@@ -5541,14 +5569,15 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
 	"\x06values\x18\x04 \x01(\bR\x06values\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xda\x01\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xf7\x01\n" +
 	"\bFileDiff\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12+\n" +
 	"\x06before\x18\x02 \x01(\v2\x13.branchyard.v1.FileR\x06before\x12)\n" +
 	"\x05after\x18\x03 \x01(\v2\x13.branchyard.v1.FileR\x05after\x12!\n" +
 	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\x12+\n" +
 	"\x05value\x18\x05 \x01(\v2\x15.branchyard.v1.ChangeR\x05value\x12\x12\n" +
-	"\x04part\x18\x06 \x01(\fR\x04part\"R\n" +
+	"\x04part\x18\x06 \x01(\fR\x04part\x12\x1b\n" +
+	"\tfork_gone\x18\a \x01(\bR\bforkGone\"R\n" +
 	"\rReplayRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x17\n" +
