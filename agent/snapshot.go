@@ -1,5 +1,10 @@
 package agent
 
+import (
+	"io"
+	"strconv"
+)
+
 // A Snapshotter can save its branch, so that other runs can start from there. Package snapshot is the usual way to.
 type Snapshotter interface {
 	// SaveSnapshot stores the branch's effects and reads, and returns the snapshot's id. scratch is a tar archive of
@@ -31,4 +36,28 @@ func (c *Client) SavedScratch() ([]byte, error) {
 		return nil, err
 	}
 	return f[0], nil
+}
+
+// OpenScratch returns the archive of the folders that this sandbox is to begin with. It is fetched a piece at a time.
+func (c *Client) OpenScratch() io.Reader { return &scratchReader{client: c} }
+
+type scratchReader struct {
+	client  *Client
+	fetched int64
+	unread  []byte
+}
+
+func (r *scratchReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		f, err := r.client.call(1, "scratch_piece", strconv.AppendInt(nil, r.fetched, 10))
+		if err != nil {
+			return 0, err
+		} else if len(f) == 0 || len(f[0]) == 0 {
+			return 0, io.EOF
+		}
+		r.unread, r.fetched = f[0], r.fetched+int64(len(f[0]))
+	}
+	count := copy(p, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
 }

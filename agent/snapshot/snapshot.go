@@ -23,25 +23,37 @@ import (
 
 const workspace = "/workspace"
 
+// SharedMemory is the folder that /dev/shm leads to.
+const SharedMemory = "/run/shm"
+
 // ScratchFolders are those outside the workspace that belong to one sandbox.
-var ScratchFolders = []string{"/tmp", "/home/agent"}
+var ScratchFolders = []string{"/tmp", "/home/agent", SharedMemory}
 
 // Take saves the branch's effects and reads, and some scratch folders or files, and returns the snapshot's id.
-// Each must be in /tmp, $HOME or the workspace, where it stands for the files that .gitignore ignores.
+// Each must be in /tmp, $HOME or the workspace, where it stands for the files that .gitignore ignores. Any symbolic links
+// that lead to it are saved too.
 func Take(branch agent.Snapshotter, keep ...string) (id string, err error) {
 	var outside, inside []string
-	for _, name := range keep {
-		path, err := resolve(name)
-		if err != nil {
-			return "", fmt.Errorf("cannot keep %q: %w", name, err)
-		}
+	add := func(path string) (own bool) {
 		switch {
 		case access.Within(path, workspace):
 			inside = append(inside, strings.TrimPrefix(path[len(workspace):], "/"))
 		case slices.ContainsFunc(ScratchFolders, func(folder string) bool { return access.Within(path, folder) }):
 			outside = append(outside, path)
 		default:
+			return false
+		}
+		return true
+	}
+	for _, name := range keep {
+		path, links, err := resolve(name)
+		if err != nil {
+			return "", fmt.Errorf("cannot keep %q: %w", name, err)
+		} else if !add(path) {
 			return "", fmt.Errorf("cannot keep %q: only what is in /tmp, $HOME or %s is a run's own", name, workspace)
+		}
+		for _, link := range links {
+			add(link) // every sandbox has the others
 		}
 	}
 	var archive bytes.Buffer
@@ -53,21 +65,52 @@ func Take(branch agent.Snapshotter, keep ...string) (id string, err error) {
 	return branch.SaveSnapshot(archive.Bytes(), inside)
 }
 
-func resolve(name string) (string, error) {
+// resolve returns the path that a name leads to, and those of the symbolic links on the way.
+func resolve(name string) (path string, links []string, err error) {
+	const maxLinks = 40 // as in the kernel
 	if name == "" {
-		return "", errors.New("the name is empty")
+		return "", nil, errors.New("the name is empty")
+	} else if !filepath.IsAbs(name) {
+		dir, err := os.Getwd()
+		if err != nil {
+			return "", nil, err
+		}
+		name = dir + "/" + name
 	}
-	path, err := filepath.Abs(name)
-	if err != nil {
-		return "", err
+	for path = "/"; name != ""; {
+		first, rest, _ := strings.Cut(name, "/")
+		next := filepath.Join(path, first)
+		switch target, err := os.Readlink(next); {
+		case errors.Is(err, syscall.EINVAL): // it is no link
+			path, name = next, rest
+		case err != nil:
+			return "", nil, err
+		case len(links) == maxLinks:
+			return "", nil, syscall.ELOOP
+		default:
+			if links, name = append(links, next), target+"/"+rest; filepath.IsAbs(target) {
+				path = "/"
+			}
+		}
 	}
-	return filepath.EvalSymlinks(path)
+	return path, links, nil
 }
 
-// Pack writes a tar archive of the files, folders and links at or under some absolute paths.
-// It leaves out the exceptions, sockets and pipes, and whatever is removed meanwhile.
+// Pack writes a tar archive of the files, folders, pipes and links at or under some absolute paths.
+// It leaves out the exceptions, sockets, and whatever is removed meanwhile.
 func Pack(to io.Writer, paths []string, except ...string) error {
-	p := packer{archive: tar.NewWriter(to), seen: map[string]bool{}, firstNames: map[inode]string{}}
+	archive := tar.NewWriter(to)
+	if err := pack(archive, paths, except); err != nil {
+		return err
+	}
+	return archive.Close()
+}
+
+// Check fails if Pack would find too much, or a folder that it cannot walk. It reads no file.
+func Check(paths []string, except ...string) error { return pack(nil, paths, except) }
+
+func pack(archive *tar.Writer, paths, except []string) error {
+	p := packer{archive: archive, seen: map[string]bool{}, firstNames: map[inode]string{}}
 	for _, path := range except {
 		p.seen[path] = true
 	}
@@ -76,15 +119,16 @@ func Pack(to io.Writer, paths []string, except ...string) error {
 			return err
 		}
 	}
-	return p.archive.Close()
+	return nil
 }
 
 type packer struct {
-	archive *tar.Writer
+	archive *tar.Writer // nil if it only counts
 	seen    map[string]bool
 	// firstNames has the name under which each file with hard links was written.
 	firstNames map[inode]string
 	size       int64
+	start      bytes.Buffer // of the file that is being written
 }
 
 type inode struct{ device, number uint64 }
@@ -141,35 +185,65 @@ func (p *packer) add(path string, info fs.FileInfo) (err error) {
 	}
 	file, isLinked := linkedInode(info)
 	if first := p.firstNames[file]; isLinked && first != "" {
-		return p.archive.WriteHeader(&tar.Header{Typeflag: tar.TypeLink, Name: path[1:], Linkname: first})
+		return p.write(&tar.Header{Typeflag: tar.TypeLink, Name: path[1:], Linkname: first})
 	}
 	if err := p.count(info.Size()); err != nil {
 		return err
 	}
-	header := &tar.Header{Name: path[1:], Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
-	var content []byte
+	mode := info.Sys().(*syscall.Stat_t).Mode &^ syscall.S_IFMT
+	header := &tar.Header{Name: path[1:], Mode: int64(mode), ModTime: info.ModTime(), Format: tar.FormatPAX}
 	switch info.Mode().Type() {
 	case fs.ModeDir:
 		header.Typeflag = tar.TypeDir
+	case fs.ModeNamedPipe:
+		header.Typeflag = tar.TypeFifo
 	case fs.ModeSymlink:
 		header.Typeflag = tar.TypeSymlink
 		header.Linkname, err = os.Readlink(path)
 	case 0:
-		content, err = os.ReadFile(path) // whole, since it may be growing
-		header.Typeflag, header.Size = tar.TypeReg, int64(len(content))
+		header.Typeflag = tar.TypeReg
 	default:
 		return nil
 	}
+	if err == nil {
+		err = p.write(header)
+	}
+	if err == nil && isLinked {
+		p.firstNames[file] = header.Name
+	}
+	return err
+}
+
+// write adds an entry to the archive. A small file is read whole first, since it may be changing. The sandbox may have no
+// memory for a large one, which is saved up to the size that it had.
+func (p *packer) write(header *tar.Header) error {
+	const smallFile = 1 << 20
+	if p.archive == nil {
+		return nil
+	} else if header.Typeflag != tar.TypeReg {
+		return p.archive.WriteHeader(header)
+	}
+	file, err := os.Open("/" + header.Name)
 	if err != nil {
 		return err
+	}
+	defer file.Close()
+	p.start.Reset()
+	if header.Size, err = p.start.ReadFrom(io.LimitReader(file, smallFile)); err != nil {
+		return err
+	} else if header.Size == smallFile {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		header.Size = max(smallFile, info.Size())
 	}
 	if err := p.archive.WriteHeader(header); err != nil {
 		return err
 	}
-	if isLinked {
-		p.firstNames[file] = header.Name
+	if _, err = io.CopyN(p.archive, io.MultiReader(&p.start, file), header.Size); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%q shrank while it was being saved", file.Name())
 	}
-	_, err = p.archive.Write(content)
 	return err
 }
 
@@ -216,6 +290,9 @@ func unpackEntry(content io.Reader, header *tar.Header, root string) error {
 	if header.Typeflag == tar.TypeLink {
 		return os.Link(filepath.Join(root, header.Linkname), path)
 	}
+	if header.Typeflag == tar.TypeFifo {
+		return errors.Join(syscall.Mkfifo(path, 0), setAttributes(header, path))
+	}
 	file, err := os.Create(path)
 	if err != nil {
 		return err
@@ -225,5 +302,5 @@ func unpackEntry(content io.Reader, header *tar.Header, root string) error {
 }
 
 func setAttributes(header *tar.Header, path string) error {
-	return errors.Join(os.Chmod(path, fs.FileMode(header.Mode).Perm()), os.Chtimes(path, header.ModTime, header.ModTime))
+	return errors.Join(os.Chmod(path, header.FileInfo().Mode()), os.Chtimes(path, header.ModTime, header.ModTime))
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -97,19 +96,23 @@ func newBranchExtend() *cobra.Command {
 func newScratch() *cobra.Command {
 	command := &cobra.Command{Use: "scratch", Hidden: true}
 	pack := &cobra.Command{Use: "pack", Hidden: true, Args: cobra.NoArgs}
-	whole := pack.Flags().Bool("whole", true, "include /tmp and ~/.cache")
-	pack.RunE = func(command *cobra.Command, _ []string) error { return packScratch(command, *whole) }
+	whole := pack.Flags().Bool("whole", true, "include /dev/shm, /tmp and ~/.cache")
+	check := pack.Flags().Bool("check", false, "only find out whether they can be packed")
+	pack.RunE = func(command *cobra.Command, _ []string) error { return packScratch(command, *whole, *check) }
 	command.AddCommand(pack,
 		&cobra.Command{Use: "restore [COMMAND [ARG...]]", Hidden: true, DisableFlagParsing: true, RunE: restoreScratch})
 	return command
 }
 
-func packScratch(command *cobra.Command, whole bool) error {
+func packScratch(command *cobra.Command, whole, check bool) error {
 	var except []string
 	if !whole {
-		except = []string{"/tmp", "/home/agent/.cache"}
+		except = []string{snapshot.SharedMemory, "/tmp", "/home/agent/.cache"}
 	}
 	return withOwnBranch(command, "", func(*agent.Client) error {
+		if check {
+			return snapshot.Check(snapshot.ScratchFolders, except...)
+		}
 		out := bufio.NewWriterSize(os.Stdout, 64<<10)
 		return errors.Join(snapshot.Pack(out, snapshot.ScratchFolders, except...), out.Flush())
 	})
@@ -118,11 +121,12 @@ func packScratch(command *cobra.Command, whole bool) error {
 // restoreScratch unpacks the folders of the run's snapshot, and then becomes the command, if there is one.
 func restoreScratch(command *cobra.Command, argv []string) error {
 	err := withOwnBranch(command, "", func(branch *agent.Client) error {
-		archive, err := branch.SavedScratch()
-		if err != nil {
+		archive := branch.OpenScratch()
+		if err := snapshot.Unpack(archive, "/"); err != nil {
 			return err
 		}
-		return snapshot.Unpack(bytes.NewReader(archive), "/")
+		_, err := io.Copy(io.Discard, archive) // only its end says that whoever packed it met no error
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("restoring the snapshot's folders: %w", err)

@@ -107,6 +107,12 @@ func (w *worker) needsSandbox(request *pb.Execute) bool {
 }
 
 func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited time.Duration, accepted func()) *pb.Executed {
+	host, failed := meter.Host(w.host, admission, await), (*pb.Executed)(nil)
+	if offer := request.GetMove().GetOffer(); offer != nil {
+		if request, host.Parcel, failed = w.takeUp(offer, admission); failed != nil {
+			return failed
+		}
+	}
 	run := &liveRun{spec: request.Spec, admission: admission}
 	if !request.Operator && !request.Restart {
 		run.shownTo = request.Spec.GetTenant()
@@ -115,8 +121,7 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 		run.open = openbranch.New(request.Spec, request.Move != nil)
 		defer run.open.End()
 	}
-	var failed *pb.Executed
-	if run.Run, failed = w.newRun(request, meter.Host(w.host, admission, await), machine{w, run}); failed != nil {
+	if run.Run, failed = w.newRun(request, host, machine{w, run}); failed != nil {
 		return failed
 	}
 	run.AddWait(waited)
@@ -133,6 +138,9 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 		accepted()
 	})
 	w.unlist(run, result)
+	if run.Arriving() {
+		return w.notTaken(result.Error)
+	}
 	return result
 }
 

@@ -49,6 +49,7 @@ type worker struct {
 	cpu       *cpuShares
 	metrics   *metrics
 	crew      workpool.Crew
+	offers    sync.Map        // of *offer, by id
 	serving   context.Context // ends when the worker is told to stop
 
 	branchMemory *memorypool.Pool
@@ -112,6 +113,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
 	workerapi.Drive.Handle(n.Server, w.drive)
+	workerapi.FetchMove.Handle(n.Server, w.fetchMove)
 	workerapi.Stop.Handle(n.Server, w.stop)
 	workerapi.Await.Handle(n.Server, w.await)
 	workerapi.Queued.Handle(n.Server, w.queued)

@@ -121,7 +121,13 @@ func (m runMachine) runMember(ctx context.Context, command *lifecycle.Command) (
 	if command.Open != nil && command.Open.Inherited() != nil {
 		return lifecycle.Exit{Code: 1}, nil // it does not repair, and so starts again
 	}
-	witness, err := socket.SavedScratch()
+	witness, err := command.Socket.(interface{ ScratchPiece(int64) ([]byte, error) }).ScratchPiece(0)
+	if command.Open != nil && command.Open.Arriving() {
+		if err != nil || s.Chance(0.1) || command.Open.TakeOver() == nil { // a sandbox may fail to start
+			return lifecycle.Exit{Code: 1}, nil
+		}
+		command.Open.Furnished(nil)
+	}
 	if len(witness) == 0 {
 		var output bytes.Buffer
 		work := &script.Script{Seed: s.workload.header.Seed, RunID: id, Steps: f.steps}
@@ -147,8 +153,7 @@ func (m runMachine) runMember(ctx context.Context, command *lifecycle.Command) (
 			return lifecycle.Exit{}, err
 		}
 	}
-	pack := func(bool) []byte { return witness }
-	if command.Open != nil && (mustMove() || s.Chance(0.6)) && command.Open.Move(pack, nil, s.sendMove) == nil {
+	if command.Open != nil && (mustMove() || s.Chance(0.6)) && s.move(command.Open, witness) == nil {
 		s.Events[BranchMoved]++
 		if m.stopping {
 			s.Events[MovedOnSignal]++
@@ -159,10 +164,34 @@ func (m runMachine) runMember(ctx context.Context, command *lifecycle.Command) (
 	return lifecycle.Exit{}, err
 }
 
+// A witnessSandbox has no processes, and only a witness in its folders.
+type witnessSandbox []byte
+
+func (witnessSandbox) Pause() error { return nil }
+func (witnessSandbox) Kill() error  { return nil }
+
+func (w witnessSandbox) Pack(bool) (lifecycle.Pieces, error) { return lifecycle.PiecesOf(w), nil }
+
+func (s *simulation) move(open *lifecycle.Open, witness []byte) error {
+	open.SetSandbox(witnessSandbox(witness))
+	return open.Move(nil, "", s.sendMove)
+}
+
+// A moveName is the same in each copy of a request to move a run.
+type moveName struct {
+	serial uint64
+	number uint32
+}
+
+func nameOfMove(request *pb.Execute) moveName {
+	return moveName{request.GetMove().GetAttempt().GetSerial(), request.GetMove().GetNumber()}
+}
+
 // sendMove offers a run to another worker, and gives up at any moment: the offer may take effect before that or after.
-func (s *simulation) sendMove(request *pb.Execute) error {
+func (s *simulation) sendMove(request *pb.Execute, parcel *lifecycle.Parcel) error {
 	i := slices.IndexFunc(s.workers, func(w *workerNode) bool { return w.Name == request.LostWorker })
 	from, to := s.workers[i], s.workers[(i+1)%len(s.workers)]
+	to.parcels[nameOfMove(request)] = parcel
 	from.Spawn(func() { _, _ = callOnce(from.link, to.Machine, request, to.execute) })
 	s.Sleep(s.Between(0, world.Pick(s.World, 20*time.Millisecond, time.Second)))
 	return errors.New("no answer")

@@ -29,11 +29,12 @@ type workerNode struct {
 	settings  *branch.Settings
 	carrying  map[string]int // by run
 	searches  *searchclient.Client
-	stopping  bool // it has had SIGTERM
+	stopping  bool                           // it has had SIGTERM
+	parcels   map[moveName]*lifecycle.Parcel // of the branches that it has been offered
 }
 
 func (s *simulation) addWorker() {
-	n := &workerNode{sim: s}
+	n := &workerNode{sim: s, parcels: map[moveName]*lifecycle.Parcel{}}
 	n.Machine = s.addMachine(identity.Worker, len(s.workers), n.boot)
 	s.workers = append(s.workers, n)
 }
@@ -58,6 +59,7 @@ func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.E
 	}
 	host := lifecycle.Host{Name: n.Name, InlineBytes: n.sim.shape.inlineBytes, Sequencer: n, Clock: n}
 	host.Stores, host.Searches = workerStores{n.link.stores}, n.searches
+	host.Parcel = n.parcels[nameOfMove(request)]
 	run, err := lifecycle.New(n.link.lease, n.link.incarnation, meter.Host(host, ticket, n.sim.awaitTurn), runMachine{n, ticket}, request)
 	if err != nil {
 		return nil, err

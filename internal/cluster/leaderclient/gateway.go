@@ -11,3 +11,13 @@ func (l *Link) Gateway() *rpc.Client {
 	}
 	return nil
 }
+
+// Gateways returns all that answer, with the node's own first.
+func (l *Link) Gateways() (answering []*rpc.Client) {
+	for _, address := range l.gateways() {
+		if client := l.node.Peers.To(address); !client.Silent() {
+			answering = append(answering, client)
+		}
+	}
+	return answering
+}

@@ -136,7 +136,11 @@ func (b *Branch) reserve(wanted []keys.Key, name string) error {
 		return nil
 	}
 	g.noteHeld(footprint)
-	return b.hold(footprint)
+	err := b.hold(footprint)
+	if errors.Is(err, ErrInterrupted) {
+		g.Held.Forget(slices.Concat(footprint.Reads, footprint.Writes))
+	}
+	return err
 }
 
 func (b *Branch) hold(footprint *pb.Footprint) error {
@@ -151,7 +155,9 @@ func (b *Branch) hold(footprint *pb.Footprint) error {
 		// The snapshot may be about to advance, and a commit may have overridden a hold.
 		head, stale, err = g.Judge.Reserve(b.ctx, footprint, b.version, b.servedKeys())
 	}
-	if err != nil {
+	if errors.Is(err, ErrInterrupted) {
+		return err
+	} else if err != nil {
 		return b.judgeFailed(err)
 	}
 	if g.checked = b.world.Now(); len(stale) == 0 && g.Reserving {

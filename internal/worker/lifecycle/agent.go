@@ -92,21 +92,26 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	if isAgent && s.origin.current != "" {
 		command.Env = append(command.Env, agent.SnapshotVariable+"="+s.origin.current)
 	}
-	command.HasScratch = len(s.start.scratch) > 0
+	command.HasScratch = s.scratch() != nil
 	if command.Mount != nil {
 		if err := s.addRepository(command.Socket); err != nil {
 			return 0, err
 		}
 	}
 	if s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command) {
-		command.Open, command.Socket = &Open{s}, openSocket{socket{s.branch, s}}
+		command.Open, command.Socket = &Open{session: s}, openSocket{socket{s.branch, s}}
 	}
 	if len(s.spec.Effects) > 0 {
 		command.Stdout = command.Stderr // standard output is for the messages received
 	}
 	ctx, stopAgent := context.WithCancel(s.ctx)
 	defer stopAgent()
-	s.stopAgent = stopAgent
+	s.stopAgent = func() {
+		if command.Open != nil {
+			command.Open.keepScratch()
+		}
+		stopAgent()
+	}
 	command.Metered = func(used func() time.Duration) { s.agentCPU = used }
 	command.Streaming = s.Output.setCatchUp
 	command.ScratchChecked = func(check func() error) { s.scratchCheck = check }

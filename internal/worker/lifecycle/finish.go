@@ -12,6 +12,8 @@ import (
 // finish gets a run that did not commit its receipt. why is the reason that it ended.
 func (r *Run) finish(why error) error {
 	switch {
+	case r.Arriving():
+		return why // it is still another worker's
 	case r.concluded(why) == nil:
 		return nil // the sequencer has ended it
 	case r.lease.Err() != nil, errors.Is(context.Cause(r.ctx), errMoved):

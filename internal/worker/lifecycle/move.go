@@ -6,165 +6,199 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Moving an open branch
 //
-// The worker stores a snapshot, and offers the run to another, whose acceptance takes the attempt over. Its own sandbox
-// runs on meanwhile, so a move that fails costs the branch nothing.
+// The worker pauses the sandbox's processes, and lets another fetch the branch and the scratch folders. Nothing is stored.
+// That one asks the leader for the attempt only once its own sandbox is ready, so after any failure the branch goes on here.
 
-// spareOrdinals is more bodies than a worker can stage for a run that it is moving, and so does not commit.
-const spareOrdinals = 1024
-
-var (
-	errOldLeader = errors.New("the leading sequencer is of an earlier release: finish the upgrade first")
-	errNotTaken  = errors.New("no other worker took the branch")
-	errMoved     = errors.New("the run has moved to another worker")
+const (
+	// spareOrdinals is more bodies than a worker can stage for a run that it is moving, and so does not commit.
+	spareOrdinals = 1024
+	// After so many moves have failed with an archive, the next has a smaller one. The branch matters more.
+	triesPerArchive = 3
+	// reservePatience is how long a move lets a call wait for a reservation.
+	reservePatience, reservePoll = time.Second, 20 * time.Millisecond
 )
 
-func amendment(amend *pb.Amend) *pb.Request {
-	return &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Amend: amend}}}
+var (
+	errNotTaken = errors.New("no other worker took the branch")
+	errMoved    = errors.New("the run has moved to another worker")
+)
+
+// A Sandbox is that of an open branch.
+type Sandbox interface {
+	// Pause stops every process of the caller's.
+	Pause() error
+	// Kill ends them.
+	Kill() error
+	// Pack returns an archive of the sandbox's own folders, which can be read once, or nil if there can be none.
+	// Unless whole is set, it leaves out temporaryScratch.
+	Pack(whole bool) (Pieces, error)
 }
 
-// amend changes what the leader knows of the run.
-func (r *Run) amend(ctx context.Context, amend *pb.Amend) error {
-	response, err := r.call(ctx, amendment(amend))
-	if err == nil && response.Start == nil {
-		return errOldLeader
-	}
-	return err
+// SetSandbox is called for each supervisor, once it is ready for commands.
+func (o *Open) SetSandbox(sandbox Sandbox) { o.current.Store(sandbox) }
+
+func (o *Open) sandbox() Sandbox {
+	sandbox, _ := o.current.Load().(Sandbox)
+	return sandbox
 }
 
-// Extend adds to the time limit of this attempt and any later one, and returns the new limit. Calls must not overlap.
-func (r *Run) Extend(ctx context.Context, more time.Duration) (time.Duration, error) {
-	limit, longest := r.timeLimit()+more, r.longestTimeLimit()
-	if limit > longest {
-		return 0, fmt.Errorf("its time limit is %v, and %v more would pass the %v that the tenant %q may ask for",
-			r.timeLimit(), more, longest, r.spec.Tenant)
-	}
-	if err := r.amend(ctx, &pb.Amend{TimeoutMs: uint32(limit.Milliseconds())}); err != nil {
-		return 0, err
-	}
-	r.extendedLimit.Store(int64(limit))
-	return limit, nil
+// A Parcel is what one worker fetches from another.
+type Parcel struct {
+	// State is an encoded pb.MovingRun.
+	State   Pieces
+	Scratch Pieces
 }
 
-// Move offers the branch to another worker through send. If it returns nil the run has moved, and ends here.
-// No commit may be under way.
-func (o *Open) Move(pack Packer, calls *pb.SavedCalls, send func(*pb.Execute) error) error {
+// moveMemory is a share of its own, so that branches can leave a worker whose memory they have filled.
+func (r *Run) moveMemory() memorypool.Share { return r.host.Memory.For("(moving)") }
+
+// Move offers the branch to another worker through send. If it returns nil the run has moved, and ends here. Otherwise
+// the caller resumes the sandbox. untold is a notice that the branch's caller has yet to hear. No commit may be under way.
+func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, *Parcel) error) (err error) {
 	s := o.session
 	defer s.watch.pause()()
-	moved := false
+	s.steering.Lock()
+	defer s.steering.Unlock()
+	if s.submitting.Load() { // a refresh has stopped the supervisor
+		return errSubmitting
+	} else if err := o.quieten(); err != nil {
+		return err
+	}
 	defer func() {
-		if !moved {
+		if err != nil {
 			s.Output.release()
 		}
 	}()
-	from := s.currentAttempt()
-	snapshot, err := s.storeForMove(pack, calls)
+	parcel, size, release, err := o.pack(calls, untold)
 	if err != nil {
 		return err
 	}
-	move := &pb.Move{Attempt: from, Number: s.moves.Add(1), Snapshot: snapshot, Ordinal: s.ordinal + spareOrdinals}
+	defer release()
+	move := &pb.Move{Attempt: s.currentAttempt(), Number: s.moves.Add(1), Ordinal: s.ordinal + spareOrdinals, StateBytes: size}
 	spec := s.spec.CloneVT()
 	spec.TimeoutMs = uint32(s.timeLimit().Milliseconds())
 	sending := send(&pb.Execute{
 		Spec: spec, Move: move, Restart: true, Detach: true, LostWorker: s.host.Name,
 		ConfigEpoch: world{Run: s.Run}.Settings().Epoch,
-	})
+	}, parcel)
 	// Whatever send says, only the leader knows who has the run.
 	err = s.amend(s.lease, &pb.Amend{ClosedMove: move.Number})
 	if _, ended := errors.AsType[*over](err); ended || errors.Is(err, errFenced) || s.lease.Err() != nil {
-		moved = true
 		s.kill(errMoved)
 		return nil
 	}
 	return cmp.Or(err, sending, errNotTaken)
 }
 
-// A Packer returns an archive of the sandbox's own folders, or nil if there can be none. Unless whole is set, it
-// leaves out /tmp and ~/.cache.
-type Packer func(whole bool) []byte
+// quieten pauses the sandbox. A call that waits for a reservation keeps the branch locked, so that is interrupted.
+// No process may see it fail, and go on.
+func (o *Open) quieten() error {
+	s := o.session
+	err := o.sandbox().Pause()
+	for waited := time.Duration(0); err == nil; waited += reservePoll {
+		err = s.machine.ScriptClock(s.ctx).Sleep(reservePoll)
+		interrupt := s.interruptReserve.Load()
+		if interrupt == nil {
+			break
+		}
+		if waited == reservePatience {
+			err = cmp.Or(err, o.sandbox().Kill())
+		}
+		if waited >= reservePatience && err == nil {
+			(*interrupt)(branch.ErrInterrupted)
+		}
+	}
+	return err
+}
 
-// saveForMove leaves out as little scratch as it must to fit, and names that. What a build can make again goes first.
-func (s *session) saveForMove(pack Packer) (saved *pb.SavedRun, release func(), lost []string, err error) {
-	const ignored, temporary, home = "the files that .gitignore ignores", "/tmp, ~/.cache", "/tmp, $HOME"
-	whole, homeOnly := pack(true), sync.OnceValue(func() []byte { return pack(false) })
-	for _, lost = range [][]string{
-		nil, {ignored}, {temporary}, {temporary, ignored}, {home}, {home, ignored}, {home, branch.GitDir, ignored},
-	} {
-		scratch, keep := whole, []string{""}
-		if slices.Contains(lost, temporary) {
-			scratch = homeOnly()
+// waitToReserve is wait for a request that quieten may interrupt. The branch makes one at a time.
+func (s *session) waitToReserve(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	if !s.spec.Open {
+		return s.wait(ctx, request)
+	}
+	ctx, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	s.interruptReserve.Store(&interrupt)
+	defer s.interruptReserve.Store(nil)
+	response, err := s.wait(ctx, request)
+	if err != nil && errors.Is(context.Cause(ctx), branch.ErrInterrupted) {
+		err = branch.ErrInterrupted
+	}
+	return response, err
+}
+
+// pack returns the paused branch, and the size of its state. That borrows memory until release is called.
+func (o *Open) pack(calls *pb.SavedCalls, untold string) (parcel *Parcel, size int64, release func(), err error) {
+	s := o.session
+	move := &pb.SavedMove{
+		ElapsedNs: int64(s.watch.elapsed()), WaitedNs: s.tally.waited.Load(), CpuNs: s.tally.cpu.Load(), Calls: calls,
+	}
+	if s.agentCPU != nil {
+		move.CpuNs += int64(s.agentCPU())
+	}
+	s.Output.save(move)
+	moving := &pb.MovingRun{Family: s.family.String(), Footprint: s.footprint.Save(), UntoldNotice: untold}
+	s.deliveries.save(moving)
+	const onTheirWay = 2 * PieceBytes
+	saved, release, lostFiles, err := s.saveForMove(int64(move.SizeVT()+moving.SizeVT()) + onTheirWay)
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	parcel = &Parcel{Scratch: PiecesOf(nil)}
+	lostScratch, err := o.packScratch(func(pieces Pieces, whole bool) bool {
+		if tries := s.archivesSent.Load(); tries >= 2*triesPerArchive || whole && tries >= triesPerArchive {
+			return false
 		}
-		if slices.Contains(lost, home) {
-			scratch = nil
-		} else if scratch == nil {
-			continue
+		moving.HasScratch, parcel.Scratch = true, func(offset int64) ([]byte, error) {
+			if offset == 0 {
+				s.archivesSent.Add(1)
+			}
+			return pieces(offset)
 		}
+		return true
+	})
+	event := fmt.Sprintf("the branch has moved, because %s was stopping", s.host.Name)
+	saved.Move, move.Notice = move, lostNotice(event, slices.Concat(lostScratch, lostFiles)...)
+	moving.Saved, moving.Counted, moving.Traits = saved, s.branch.Counted(), s.branch.Traits(saved.Branch)
+	state, encoding := moving.MarshalVT()
+	if err = cmp.Or(err, encoding); err != nil {
+		release()
+		return nil, 0, nil, err
+	}
+	parcel.State = PiecesOf(state)
+	return parcel, int64(len(state)), release, nil
+}
+
+// saveForMove leaves out as few of the workspace's scratch files as it must to fit, and names those. It leaves out none
+// for memory that other moves will give back. besides is the size of what goes with the result.
+func (s *session) saveForMove(besides int64) (saved *pb.SavedRun, release func(), lost []string, err error) {
+	const ignored = "the files that .gitignore ignores"
+	for _, lost = range [][]string{nil, {ignored}, {branch.GitDir, ignored}} {
+		keep := []string{""}
 		if slices.Contains(lost, ignored) {
 			keep = nil
 		}
-		saved, release, err = s.save(scratch, keep, !slices.Contains(lost, branch.GitDir))
-		if !errors.Is(err, limits.ErrExceeded) {
+		loan := loan{share: s.moveMemory(), besides: besides}
+		saved, err = s.save(nil, keep, !slices.Contains(lost, branch.GitDir), &loan)
+		if err == nil {
+			return saved, loan.repay, lost, nil
+		}
+		if loan.repay(); !errors.Is(err, limits.ErrExceeded) || loan.couldFit {
 			break
 		}
 	}
-	return saved, release, lost, err
+	return nil, nil, nil, err
 }
-
-func (s *session) storeForMove(pack Packer, calls *pb.SavedCalls) (id string, err error) {
-	saved, release, lost, err := s.saveForMove(pack)
-	if err != nil {
-		return "", err
-	}
-	defer release()
-	notice := fmt.Sprintf("the branch has moved, because %s was stopping. Its processes were lost.", s.host.Name)
-	if len(lost) > 0 {
-		notice += " So were these, which could not be saved: " + strings.Join(lost, ", ") + "."
-	}
-	saved.Move = &pb.SavedMove{
-		ElapsedNs: int64(s.watch.elapsed()), WaitedNs: s.tally.waited.Load(), CpuNs: s.tally.cpu.Load(),
-		Calls: calls, Notice: notice,
-	}
-	if s.agentCPU != nil {
-		saved.Move.CpuNs += int64(s.agentCPU())
-	}
-	s.Output.save(saved.Move)
-	id, _, err = s.store(saved)
-	return id, err
-}
-
-// arrive goes on with a branch that another worker has moved here.
-func (s *session) arrive(saved *pb.SavedRun) error {
-	move := saved.Move
-	s.start.move, s.origin.current = move, s.spec.FromSnapshot
-	s.tally.waited.Add(move.WaitedNs)
-	s.tally.cpu.Add(move.CpuNs)
-	s.watch.add(time.Duration(move.ElapsedNs))
-	s.watch.renewLimit()
-	s.willRepair.Store(saved.WillRepair)
-	s.Output.load(move)
-	s.notice("%s", move.Notice)
-	return s.branch.Load(saved.Branch)
-}
-
-// Arrival returns, once, what came with a branch that has moved here. It is nil for any other.
-func (o *Open) Arrival() *pb.SavedMove {
-	move := o.session.start.move
-	o.session.start.move = nil
-	return move
-}
-
-// HasScratch reports whether the branch began with scratch folders, which each of its sandboxes must be given.
-func (o *Open) HasScratch() bool { return len(o.session.start.scratch) > 0 }
 
 func (w *watch) elapsed() time.Duration {
 	w.mu.Lock()
@@ -172,11 +206,10 @@ func (w *watch) elapsed() time.Duration {
 	return w.elapsedLocked()
 }
 
-// add counts time that the attempt used elsewhere.
-func (w *watch) add(used time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.used += used
+func (d *deliveries) save(to *pb.MovingRun) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	to.LastRefresh, to.Acknowledged = branch.SaveStale(d.last...), d.acknowledged
 }
 
 // release shows followers what was written since save.
@@ -191,21 +224,6 @@ func (o *Output) save(move *pb.SavedMove) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.savedFrames = new(len(o.start.frames))
-	move.Start, move.End = (&pb.Output{Frames: o.start.frames}).CloneVT(), (&pb.Output{Frames: o.end.frames}).CloneVT()
+	move.Start, move.End = &pb.Output{Frames: slices.Clone(o.start.frames)}, (&pb.Output{Frames: o.end.frames}).CloneVT()
 	move.OutputDropped = o.dropped
-}
-
-// load keeps the frames' numbers, by which followers know their places.
-func (o *Output) load(move *pb.SavedMove) {
-	list := func(saved *pb.Output) frameList {
-		l := frameList{frames: saved.GetFrames()}
-		for _, frame := range l.frames {
-			l.size += frameCost + len(frame.Data)
-		}
-		return l
-	}
-	o.mu.Lock()
-	defer o.wakeAndUnlock()
-	o.start, o.end, o.dropped = list(move.Start), list(move.End), move.OutputDropped
-	o.shown = len(o.start.frames)
 }

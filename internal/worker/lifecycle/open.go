@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
@@ -33,7 +34,10 @@ func (closedError) Unwrap() error {
 func (r *Run) Close() { r.kill(ErrClosed) }
 
 // Open is an open branch, for as long as one supervisor runs. Machine.Run must wait for its calls to return.
-type Open struct{ session *session }
+type Open struct {
+	session *session
+	current atomic.Value // the Sandbox, once it is ready
+}
 
 // Inherited returns the conflict that the supervisor has been started to repair, or nil if the branch is a fresh one.
 func (o *Open) Inherited() *api.BranchConflict {

@@ -57,6 +57,8 @@ type Host struct {
 	Lengths *AttemptLengths
 	// Without Admission, no attempt is interrupted.
 	Admission Admission
+	// Parcel is set for a run that is moving here.
+	Parcel *Parcel
 }
 
 // Admission is the run's standing among the worker's others. See admission.Ticket.

@@ -14,7 +14,7 @@ import (
 
 // origin is what a run knows of the snapshots that its branches start from. Only whoever drives the run changes it.
 type origin struct {
-	// once is for the next session only: the snapshot of a move, or the last one before a restart.
+	// once is for the next session only: the last snapshot before a restart.
 	once string
 	// current is the one that the session began with, and repairs how many had been made by then.
 	current string
@@ -26,15 +26,13 @@ type origin struct {
 
 // start is what a session keeps of the snapshot that it began with.
 type start struct {
-	scratch []byte
+	scratch archive
 	// repository is set until the branch is mounted.
 	repository *pb.SavedRepository
 	// stale says that some of the snapshot's reads had changed already.
 	stale bool
 	// collected says that the last snapshot before a restart was found to be gone as it was loaded.
 	collected bool
-	// move is set until an open branch that has moved here has its first supervisor.
-	move *pb.SavedMove
 }
 
 // noteOrigin takes the run's acceptance.
@@ -44,10 +42,10 @@ func (r *Run) noteOrigin(accepted *pb.Start) {
 		r.origin.once = accepted.Snapshot
 	}
 	if move := r.request.Move; move != nil {
-		r.origin.once, r.ordinal = move.Snapshot, move.Ordinal
+		r.ordinal = move.Ordinal
 		r.moves.Store(move.Number)
 	}
-	for _, snapshot := range [...]string{r.spec.FromSnapshot, accepted.Snapshot, r.origin.once} {
+	for _, snapshot := range [...]string{r.spec.FromSnapshot, accepted.Snapshot, r.request.GetMove().GetSnapshot()} {
 		r.family.join(familyOf(snapshot))
 	}
 	if r.request.Restored {
@@ -66,6 +64,9 @@ func (r *Run) nextSnapshot() string { return cmp.Or(r.origin.once, r.spec.FromSn
 
 // restore starts the session's branch from a snapshot, if the run has one.
 func (s *session) restore() error {
+	if s.Arriving() {
+		return s.arrive()
+	}
 	id, former := s.nextSnapshot(), s.origin
 	s.origin = origin{current: id, attempt: s.began}
 	if id == "" {
@@ -75,22 +76,17 @@ func (s *session) restore() error {
 	s.repay() // what the last session kept
 	saved, err := s.fetchSnapshot(id)
 	switch {
-	case former.once != "" && s.request.Move != nil:
-		if err == nil {
-			err = s.arrive(saved)
-		}
 	case former.once != "":
 		err = s.resumeAfterLoss(saved, err)
 		s.start.collected = errors.Is(err, storeclient.ErrCollected)
 	case err == nil:
 		err = s.startFrom(saved, former)
 	}
-	s.repay()
+	defer s.repay()
 	if err != nil {
 		return s.checkCollected(err)
 	}
-	s.adopt(saved)
-	return s.borrow(int64(len(saved.Scratch)))
+	return s.adopt(saved)
 }
 
 // checkCollected returns an error of restoring, after ending the run if it says that the snapshot is gone.
@@ -130,7 +126,7 @@ func (s *session) fetchSnapshot(id string) (*pb.SavedRun, error) {
 	case end.Collected:
 		return nil, collectedSnapshot(id)
 	}
-	if err := s.borrow(2 * int64(end.KeptChanges.GetSize())); err != nil { // encoded, and decoded
+	if err := s.borrowInTurn(2 * int64(end.KeptChanges.GetSize())); err != nil { // encoded, and decoded
 		return nil, err
 	}
 	encoded, err := s.host.Stores.RunBody(s.ctx, s.spec.Tenant, id, end.KeptChanges)
@@ -215,8 +211,8 @@ func (s *session) resumeAfterLoss(saved *pb.SavedRun, fetching error) error {
 }
 
 // adopt takes all that a snapshot has beside its branch.
-func (s *session) adopt(saved *pb.SavedRun) {
-	s.start.scratch, s.origin.repairs, s.refreshed = saved.Scratch, saved.Repairs, saved.Refreshes
+func (s *session) adopt(saved *pb.SavedRun) (err error) {
+	s.origin.repairs, s.refreshed = saved.Repairs, saved.Refreshes
 	s.start.repository = saved.Repository
 	s.inheritedSpec.Store(inheritSandbox(s.spec, saved.Sandbox))
 	s.ownMessage.Store(saved.Message)
@@ -227,6 +223,9 @@ func (s *session) adopt(saved *pb.SavedRun) {
 	for _, name := range saved.Branch.OwnMailboxes {
 		s.mailboxes.Store(name, true)
 	}
+	s.start.scratch.close()
+	s.start.scratch, err = s.newArchive(PiecesOf(saved.Scratch))
+	return err
 }
 
 // repairInherited gives the repair command whatever the snapshot's agent had yet to read, and this one has not.

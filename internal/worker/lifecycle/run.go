@@ -59,6 +59,9 @@ type Run struct {
 	moves         atomic.Uint32               // tried so far, on any worker
 	extendedLimit atomic.Int64                // the time limit, once it has been extended
 	inheritedSpec atomic.Pointer[api.RunSpec] // see sandboxSpec
+	archivesSent  atomic.Uint32               // by moves that failed, or are under way
+	arrival       arrival
+	carried       atomic.Pointer[carried]
 
 	// Only whoever drives the run uses the rest.
 	footprint reservation.Footprint
@@ -111,6 +114,7 @@ func New(lease context.Context, incarnation uint64, host *Host, machine Machine,
 			return nil, err
 		}
 	}
+	r.arrival.pending.Store(request.Move != nil)
 	r.lease = storeclient.WithOutageObserver(lease, r.blocked)
 	r.ctx, r.kill = context.WithCancelCause(r.lease)
 	return r, nil
@@ -127,10 +131,13 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	defer r.kill(nil)
 	defer r.Output.close()
 	defer r.repay()
+	defer r.carry(nil)
 	if answer := r.accept(nonce, false); answer != nil {
 		return answer
 	}
-	accepted()
+	if r.arrival.accepted = accepted; !r.Arriving() {
+		accepted()
+	}
 
 	err := r.prepare()
 	if err == nil {
@@ -173,13 +180,12 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 		return fenced(err)
 	}
 	r.tenant = settings.Tenants[r.spec.Tenant]
-	slack := r.acceptSlack()
-	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, slack, &pb.Accept{
-		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
-		Summary: summary.Of(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
-		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
-		Operators: r.request.Operator && len(r.spec.Effects) > 0, Move: r.request.Move,
-	})
+	var verdict *pb.Response
+	if r.Arriving() {
+		verdict, err = r.lookAtMoving()
+	} else {
+		verdict, err = r.askToAccept(nonce, killed)
+	}
 	if err != nil {
 		return fenced(err)
 	} else if verdict.Status != pb.Response_OK {
@@ -196,6 +202,16 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	r.noteOrigin(verdict.Start)
 	r.begin(verdict, nil)
 	return nil
+}
+
+func (r *Run) askToAccept(nonce uint64, killed bool) (*pb.Response, error) {
+	slack := r.acceptSlack()
+	return accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, slack, &pb.Accept{
+		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
+		Summary: summary.Of(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
+		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
+		Operators: r.request.Operator && len(r.spec.Effects) > 0, Move: r.request.Move,
+	})
 }
 
 func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
@@ -246,7 +262,7 @@ var errFenced = errors.New("the cluster gave this worker up for lost")
 func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	request.Tenant = r.spec.Tenant
 	r.allowSlack(request)
-	request.Attempt = r.currentAttempt()
+	request.Attempt = r.speaker(request)
 	for {
 		response, err := r.host.Sequencer.Call(ctx, request)
 		if err != nil {

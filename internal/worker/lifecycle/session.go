@@ -61,6 +61,8 @@ type session struct {
 	began      uint32      // the attempt in which the agent started
 
 	memoryPolls atomic.Int64 // calls of awaitMemory
+	// interruptReserve is set while an open branch waits for a reservation.
+	interruptReserve atomic.Pointer[context.CancelCauseFunc]
 
 	start      start
 	deliveries deliveries
@@ -100,6 +102,7 @@ func (r *Run) play() error {
 	options.Resumes = r.nextSnapshot() != ""
 	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
 	defer s.branch.Close()
+	defer s.start.scratch.close()
 	s.watch.start(s)
 	defer s.watch.end()
 
@@ -237,7 +240,7 @@ func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, 
 		names[i] = j.Output.secrets.Mask(name)
 	}
 	wanted.Names = names
-	response, err := j.wait(ctx, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: since, Served: served}}})
+	response, err := j.waitToReserve(ctx, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: since, Served: served}}})
 	if response.GetStatus() == pb.Response_CONFLICT {
 		err = &branch.Conflict{Stale: response.Stale}
 	}

@@ -46,11 +46,14 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 		return "", errNoSnapshot
 	}
 	s.family.join(access.FamilyFoundedBy(s.spec.Id)) // before the branch can be sealed, so its commit has the marker
-	saved, release, err := s.save(scratch, keep, true)
+	loan := loan{share: s.host.Memory.For(s.spec.Tenant)}
+	defer loan.repay()
+	s.steering.Lock()
+	saved, err := s.save(scratch, keep, true, &loan)
+	s.steering.Unlock()
 	if err != nil {
 		return "", err
 	}
-	defer release()
 	id, serial, err := s.store(saved)
 	if err != nil {
 		return "", err
@@ -71,30 +74,19 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 	return id, nil
 }
 
-func (k socket) SavedScratch() ([]byte, error) { return k.session.start.scratch, nil }
-
 var errNoSnapshot = fmt.Errorf("neither a check nor an apply can take a snapshot: %w", syscall.EINVAL)
 
 func (checkSocket) SaveSnapshot([]byte, []string) (string, error) { return "", errNoSnapshot }
 
-// save returns what a snapshot holds. It borrows the worker's memory for that until release is called.
-func (s *session) save(scratch []byte, keep []string, withGit bool) (saved *pb.SavedRun, release func(), err error) {
-	s.steering.Lock()
-	defer s.steering.Unlock()
-	var borrowed int64
-	share := s.host.Memory.For(s.spec.Tenant)
+// save returns what a snapshot holds, and takes a loan for that. The caller holds s.steering, and repays the loan.
+func (s *session) save(scratch []byte, keep []string, withGit bool, loan *loan) (saved *pb.SavedRun, err error) {
 	afford := func(size int64) error {
 		size += int64(len(scratch))
 		if err := limits.Check("a snapshot's size", size, limits.SnapshotBytes); err != nil {
 			return err
 		}
-		if err := share.Take(2 * size); err != nil { // once as it was read, and once encoded
-			return err
-		}
-		borrowed = 2 * size
-		return nil
+		return loan.take(size)
 	}
-	release = func() { share.Give(borrowed) }
 	saved = &pb.SavedRun{
 		Format: savedFormat, Scratch: scratch, ReadHistory: s.readHistory.Load(), WillRepair: s.willRepair.Load(),
 		Repairs: s.repairs + s.origin.repairs, Refreshes: s.refreshed,
@@ -107,11 +99,7 @@ func (s *session) save(scratch []byte, keep []string, withGit bool) (saved *pb.S
 	if stale := s.stale.Load(); stale != nil {
 		saved.Stale = branch.SaveStale(*stale...)
 	}
-	if err = s.saveBranch(saved, keep, withGit, afford); err != nil {
-		release()
-		return nil, nil, err
-	}
-	return saved, release, nil
+	return saved, s.saveBranch(saved, keep, withGit, afford)
 }
 
 // store returns once a snapshot is durable.
@@ -125,7 +113,7 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 		return "", 0, err
 	}
 	id = SnapshotPrefix + s.family.String() + "-" + s.snapshotIDs.next()
-	holder, err := s.acceptHolder(id, saved.Move == nil)
+	holder, err := s.acceptHolder(id)
 	if err != nil {
 		return "", 0, err
 	}
@@ -151,10 +139,10 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 }
 
 // acceptHolder returns the run that a snapshot will be stored with. The caller must end it.
-func (r *Run) acceptHolder(id string, needsBytes bool) (*Run, error) {
+func (r *Run) acceptHolder(id string) (*Run, error) {
 	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, 0, &pb.Accept{
 		Run: id, Node: r.host.Name, Incarnation: r.incarnation, Nonce: r.snapshotIDs.nonce, Summary: summary.Snapshot,
-		AbsentAtIndex: r.attempt.Load().index, DryRun: true, Bookkeeping: true, NeedsBytes: needsBytes,
+		AbsentAtIndex: r.attempt.Load().index, DryRun: true, Bookkeeping: true, NeedsBytes: true,
 	})
 	switch {
 	case err != nil:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
 )
@@ -42,6 +43,7 @@ type process struct {
 	// Guarded by Branch.mu.
 	code   *int32
 	killed bool
+	graced bool // a move has waited for it
 
 	feeding     sync.Mutex
 	taken       uint64
@@ -101,14 +103,20 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	}
 	p := &process{pipes: pipes}
 	c.process, b.commands[request.Call], b.worked, b.unrepaired = p, c, true, false
-	c.moved, b.moveNotice = b.moveNotice, ""
+	if c.moved, b.moveNotice = b.moveNotice, ""; l.emptied {
+		c.moved = lifecycle.JoinNotices(c.moved, emptiedNotice)
+	}
 	l.open.Renew()
 	l.piped++
-	l.started = true
+	l.started, l.emptied = true, false
+	verb := supervisor.Start
+	if request.HasInput {
+		verb = supervisor.StartWithInput
+	}
 	l.working.Go(func() {
 		defer b.update(func() { l.piped-- })
 		defer pipes.Close()
-		b.follow(l, request, p)
+		b.follow(l, verb, request.Command, p)
 		pipes.CatchUp()
 		streams[0].flush()
 		streams[1].flush()
@@ -126,16 +134,14 @@ func (b *Branch) start(request *api.ExecRequest) error {
 }
 
 // follow has the supervisor start a command, and returns when it has exited.
-func (b *Branch) follow(l *link, request *api.ExecRequest, p *process) {
-	verb := supervisor.Start
-	if request.HasInput {
-		verb = supervisor.StartWithInput
-	}
-	l.send(p.pipes, append([]string{verb, request.Call}, request.Command...)...)
+func (b *Branch) follow(l *link, verb string, argv []string, p *process) {
+	name, forget := b.name(l, p)
+	defer forget()
+	l.send(p.pipes, append([]string{verb, name}, argv...)...)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.await(l.ctx, func() bool { return p.code != nil || p.killed }) && p.code == nil {
-		b.unlocked(func() { l.send(nil, supervisor.Kill, request.Call) })
+		b.unlocked(func() { l.send(nil, supervisor.Kill, name) })
 		b.await(l.ctx, func() bool { return p.code != nil })
 	}
 }

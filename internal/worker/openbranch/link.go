@@ -3,6 +3,7 @@ package openbranch
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"strconv"
@@ -34,7 +35,13 @@ type link struct {
 	ctx     context.Context
 	sending sync.Mutex
 	working sync.WaitGroup
-	piped   int // commands whose pipes are open. Guarded by Branch.mu
+	sandbox controls
+	// Guarded by Branch.mu.
+	piped int // commands whose pipes are open
+	// awaited has what the supervisor has yet to answer, by the names that it was given, and named counts those.
+	awaited map[string]*process
+	named   int
+	emptied bool // the worker has killed every process since the last command began
 
 	// restarted is set if an earlier supervisor had the same sandbox, files and attempt.
 	restarted bool
@@ -90,17 +97,16 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 		b.update(func() { b.link = nil })
 		l.conn.Close()
 		l.working.Wait()
+		l.sandbox.resume()
 	}()
-
-	if !l.restarted && l.open.HasScratch() {
-		b.runOwn(l, l.log[0], "scratch", "restore") // the log has any error
-	}
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !l.restarted {
-		b.begin(l)
+	l.sandbox, l.awaited = controls{branch: b, link: l}, map[string]*process{}
+	if !l.restarted && !b.begin(l) {
+		return false
 	}
+	l.open.SetSandbox(&l.sandbox)
 	b.link, b.began = l, true
 	b.notify()
 	for b.await(l.ctx, b.hasOrder) && l.ctx.Err() == nil {
@@ -130,15 +136,23 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 	return false
 }
 
-// begin takes note of how the branch has come to a new sandbox.
-func (b *Branch) begin(l *link) {
-	if move := l.open.Arrival(); move != nil {
-		b.arrive(move)
-	} else if conflict := l.open.Inherited(); conflict != nil {
+// begin readies a new sandbox, and takes note of how the branch has come there. It reports whether the branch goes on there.
+func (b *Branch) begin(l *link) bool {
+	var unpacking error
+	if l.open.HasScratch() {
+		b.unlocked(func() { unpacking = b.runOwn(l, io.Discard, "scratch", "restore") })
+	}
+	notice := l.open.Furnished(unpacking)
+	if l.open.Arriving() {
+		return b.takeOver(l, cmp.Or(unpacking, l.ctx.Err()))
+	}
+	b.moveNotice = lifecycle.JoinNotices(b.moveNotice, notice)
+	if conflict := l.open.Inherited(); conflict != nil {
 		b.lose(conflict)
 	} else if b.worked {
 		b.lose(&api.BranchConflict{Restarted: true})
 	}
+	return true
 }
 
 func (b *Branch) hasOrder() bool {
@@ -154,10 +168,24 @@ func (b *Branch) listen(l *link) {
 		}
 		code, _ := strconv.ParseUint(string(report[2]), 10, 8) // it is the sandbox's word anyway
 		b.update(func() {
-			if c := b.commands[string(report[1])]; c != nil && c.process != nil && c.process.code == nil {
-				c.process.code = new(int32(code))
+			if p := l.awaited[string(report[1])]; p != nil && p.code == nil {
+				p.code = new(int32(code))
 			}
 		})
+	}
+}
+
+// name returns the name by which the supervisor reports a process's exit, until forget is called. The lock is not held.
+func (b *Branch) name(l *link, p *process) (name string, forget func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l.named++
+	name = strconv.Itoa(l.named)
+	l.awaited[name] = p
+	return name, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		delete(l.awaited, name)
 	}
 }
 

@@ -1,39 +1,34 @@
 package openbranch
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/worker/sandbox"
-	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
-
-// ownCall names the worker's own commands. No caller may use it.
-const ownCall = ""
 
 // commandGrace is how long a move waits for running commands to end. The shortest notices of clouds are 30 s.
 const commandGrace = 5 * time.Second
 
 var errMoved = errors.New("the branch moved to another worker before the command ended, and its processes were lost")
 
+const emptiedNotice = "the branch's processes were killed for a move to another worker, which then failed. Its files are kept."
+
 // A move is a request to leave this worker.
 type move struct {
-	send func(*pb.Execute) error
+	send func(*pb.Execute, *lifecycle.Parcel) error
 	done bool
 	err  error
 }
 
 // Move waits until no commit is under way, and offers the branch to another worker through send. It returns nil if the
-// run is no longer this worker's. After an error the branch goes on here, with its processes. Calls must not overlap.
-func (b *Branch) Move(send func(*pb.Execute) error) error {
+// run is no longer this worker's. After an error the branch goes on here. Calls must not overlap.
+func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	asked := &move{send: send}
@@ -46,33 +41,40 @@ func (b *Branch) Move(send func(*pb.Execute) error) error {
 // leave makes the move that was asked for, and reports whether the run has gone.
 //
 // No call is answered once it saves them. A caller that heard that a command had ended would count on effects which the
-// snapshot may lack.
+// saved branch may lack.
 func (b *Branch) leave(l *link) bool {
 	grace, cancel := context.WithTimeout(l.ctx, commandGrace)
 	defer cancel()
-	b.await(grace, func() bool { return !b.hasRunningCommand() })
+	b.await(grace, func() bool { return len(b.ungraced()) == 0 })
+	for _, p := range b.ungraced() {
+		p.graced = true
+	}
 	if b.pending != nil || b.closed || b.extending {
 		return false
 	}
 	if l.ctx.Err() != nil {
 		return false // only the next supervisor can pack the scratch space
 	}
-	asked, calls := b.move, b.saveCalls()
+	asked, calls, untold := b.move, b.saveCalls(), b.moveNotice
 	b.moving = true
-	pack := func(whole bool) []byte { return b.packScratch(l, whole) }
-	b.unlocked(func() { asked.err = l.open.Move(pack, calls, asked.send) })
+	b.unlocked(func() {
+		if asked.err = l.open.Move(calls, untold, asked.send); asked.err != nil {
+			l.sandbox.resume()
+		}
+	})
 	b.move, b.moving, asked.done = nil, asked.err == nil, true
 	b.notify()
 	return b.moving
 }
 
-func (b *Branch) hasRunningCommand() bool {
+// ungraced returns the running commands for which no move has waited yet.
+func (b *Branch) ungraced() (running []*process) {
 	for _, c := range b.commands {
-		if c.process != nil {
-			return true
+		if c.process != nil && !c.process.graced {
+			running = append(running, c.process)
 		}
 	}
-	return false
+	return running
 }
 
 func (b *Branch) saveCalls() *pb.SavedCalls {
@@ -87,6 +89,19 @@ func (b *Branch) saveCalls() *pb.SavedCalls {
 		})
 	}
 	return calls
+}
+
+// takeOver reports whether a branch that is arriving has become this worker's. unready is why its sandbox is not ready, if it is not.
+func (b *Branch) takeOver(l *link, unready error) bool {
+	if unready != nil {
+		l.open.Refuse(fmt.Errorf("its sandbox could not be made ready: %w", unready))
+		return false
+	}
+	var move *pb.SavedMove
+	if b.unlocked(func() { move = l.open.TakeOver() }); move != nil {
+		b.arrive(move)
+	}
+	return move != nil
 }
 
 // arrive takes over the calls of a branch that has moved here.
@@ -109,37 +124,4 @@ func (b *Branch) arrive(move *pb.SavedMove) {
 		b.commands[saved.Call], b.exited, b.unread = c, append(b.exited, c), b.unread+c.output.size()
 	}
 	b.moving, b.moveNotice = false, move.Notice
-}
-
-// packScratch is a lifecycle.Packer.
-func (b *Branch) packScratch(l *link, whole bool) []byte {
-	var archive bytes.Buffer
-	collect := writerFunc(func(data []byte) {
-		if archive.Len() <= limits.SnapshotBytes {
-			archive.Write(data)
-		}
-	})
-	packed := b.runOwn(l, collect, "scratch", "pack", "--whole="+strconv.FormatBool(whole))
-	if !packed || archive.Len() > limits.SnapshotBytes {
-		return nil
-	}
-	return archive.Bytes()
-}
-
-// runOwn runs one of the binary's own commands in the sandbox, and reports whether it exited 0. The lock is not held.
-func (b *Branch) runOwn(l *link, stdout io.Writer, arguments ...string) (succeeded bool) {
-	pipes, err := sandbox.OpenPipes(false, stdout, l.log[1])
-	if err != nil {
-		return false
-	}
-	defer pipes.Close()
-	p := &process{pipes: pipes}
-	b.update(func() { b.commands[ownCall] = &command{process: p} })
-	b.follow(l, &api.ExecRequest{Call: ownCall, Command: append([]string{program}, arguments...)}, p)
-	pipes.CatchUp()
-	b.update(func() {
-		delete(b.commands, ownCall)
-		succeeded = p.code != nil && *p.code == 0
-	})
-	return succeeded
 }

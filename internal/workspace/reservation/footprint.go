@@ -142,6 +142,13 @@ func (h *Holdings) Note(held []keys.Key) {
 	}
 }
 
+// Forget undoes Note, for keys that the attempt did not get after all.
+func (h *Holdings) Forget(unheld []keys.Key) {
+	for _, key := range unheld {
+		delete(h.held, key)
+	}
+}
+
 // Pending reports whether the attempt has yet to ask for its late writes.
 func (h *Holdings) Pending() bool { return h != nil && h.later != nil }
 

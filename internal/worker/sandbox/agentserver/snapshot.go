@@ -3,6 +3,7 @@ package agentserver
 import (
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/branchyard/branchyard/agent"
 )
@@ -24,13 +25,26 @@ func init() {
 		archive, err := s.SavedScratch()
 		return fields{archive}, err
 	})
+	addSnapshotVerb("scratch_piece", 1, func(s scratchSource, f fields) (fields, error) {
+		offset, err := strconv.ParseUint(string(f[0]), 10, 62)
+		if err != nil {
+			return nil, invalid(fmt.Errorf("%.40q is not an offset", f[0]))
+		}
+		piece, err := s.ScratchPiece(int64(offset))
+		return fields{piece}, err
+	})
 }
 
-func addSnapshotVerb(name string, arguments int, call func(agent.Snapshotter, fields) (fields, error)) {
+// A scratchSource serves agent.Client.OpenScratch.
+type scratchSource interface {
+	ScratchPiece(offset int64) ([]byte, error)
+}
+
+func addSnapshotVerb[Calls any](name string, arguments int, call func(Calls, fields) (fields, error)) {
 	verb := verbs[name]
 	verb.arguments = arguments
 	verb.call = func(b Branch, f fields) (fields, error) {
-		snapshotter, ok := b.(agent.Snapshotter)
+		snapshotter, ok := b.(Calls)
 		if !ok {
 			return nil, invalid(fmt.Errorf("%s needs a branch that belongs to a run", name))
 		}

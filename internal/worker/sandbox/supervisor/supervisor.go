@@ -25,14 +25,20 @@ import (
 // Command is the binary's only argument when it is the supervisor.
 const Command = "supervise-branch"
 
-// The first field of a frame. The second is the call that names the command.
+// The first field of a frame. The second names the command.
 const (
 	// Start is followed by the arguments. With it come standard output and standard error.
 	Start = "start"
 	// StartWithInput is Start with standard input before those.
 	StartWithInput = "start_with_input"
+	// StartOwn is Start for one of the worker's own commands. It does not touch the workspace, and starts even during a pause.
+	StartOwn = "start_own"
 	// Kill ends the command's process group.
 	Kill = "kill"
+	// Pause stops every process until Resume. It is answered like a command, which exits 0 if all of them are still.
+	Pause, Resume = "pause", "resume"
+	// KillAll ends every process, and is answered likewise.
+	KillAll = "kill_all"
 	// Exited is the supervisor's one frame. It is followed by the exit code.
 	Exited = "exited"
 )
@@ -47,9 +53,20 @@ type supervisor struct {
 	socket   int
 	received []*os.File
 
+	// starting is held while a caller's command starts, and throughout a pause.
+	starting      sync.Mutex
+	paused        bool
+	stoppedBefore []int
+
 	mu      sync.Mutex
 	replies *bufio.Writer
-	running map[string]*os.Process
+	running map[string]*job
+}
+
+// A job is a command that has yet to exit.
+type job struct {
+	group  int // zero until it has started
+	killed bool
 }
 
 // Main serves until the worker ends the sandbox. It never returns 0, which would ask for a commit.
@@ -71,7 +88,7 @@ func serve() error {
 	if err := syscall.Connect(socket, &syscall.SockaddrUnix{Name: os.Getenv(agent.SocketVariable)}); err != nil {
 		return err
 	}
-	s := &supervisor{socket: socket, replies: bufio.NewWriter(os.NewFile(uintptr(socket), "socket")), running: map[string]*os.Process{}}
+	s := &supervisor{socket: socket, replies: bufio.NewWriter(os.NewFile(uintptr(socket), "socket")), running: map[string]*job{}}
 	for orders := bufio.NewReader(s); ; {
 		order, err := agent.ReadFrame(orders, math.MaxInt, math.MaxInt)
 		if err != nil {
@@ -82,11 +99,20 @@ func serve() error {
 		}
 		switch verb, call := string(order[0]), string(order[1]); {
 		case verb == Kill:
-			s.kill(call)
+			s.change(call, func(j *job) { j.killed = true })
+		case verb == Pause:
+			s.answer(call, s.pause())
+		case verb == Resume:
+			s.resume()
+		case verb == KillAll:
+			s.answer(call, signalAll(syscall.SIGKILL, ended))
+		case verb == StartOwn && len(s.received) >= 2:
+			s.add(call)
+			s.start(call, order[2:], s.take(2), "/")
 		case verb == Start && len(s.received) >= 2:
-			s.start(call, order[2:], s.take(2))
+			s.startAside(call, order[2:], s.take(2))
 		case verb == StartWithInput && len(s.received) >= 3:
-			s.start(call, order[2:], s.take(3))
+			s.startAside(call, order[2:], s.take(3))
 		default:
 			return agent.ErrProtocol
 		}
@@ -117,7 +143,24 @@ func (s *supervisor) take(count int) (pipes []*os.File) {
 	return pipes
 }
 
-func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File) {
+func (s *supervisor) add(call string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running[call] = &job{}
+}
+
+// startAside leaves the supervisor free to take orders while it looks for a program, which another run may have reserved.
+func (s *supervisor) startAside(call string, arguments [][]byte, pipes []*os.File) {
+	s.add(call)
+	go func() {
+		_, _ = exec.LookPath(string(arguments[0])) // start meets any error
+		s.starting.Lock()
+		defer s.starting.Unlock()
+		s.start(call, arguments, pipes, "")
+	}()
+}
+
+func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File, dir string) {
 	argv := make([]string, len(arguments))
 	for i := range argv {
 		argv[i] = string(arguments[i])
@@ -126,7 +169,7 @@ func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File) {
 	if errors.Is(command.Err, exec.ErrDot) { // the run's own PATH asks for that
 		command.Err = nil
 	}
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	command.Dir, command.SysProcAttr = dir, &syscall.SysProcAttr{Setsid: true}
 	command.Stdout, command.Stderr = pipes[len(pipes)-2], pipes[len(pipes)-1]
 	if len(pipes) == 3 {
 		command.Stdin = pipes[0]
@@ -144,9 +187,7 @@ func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File) {
 	case err != nil:
 		s.report(call, cannotRun)
 	default:
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.running[call] = command.Process
+		s.change(call, func(j *job) { j.group = command.Process.Pid })
 		go func() { s.report(call, wait(command)) }()
 	}
 }
@@ -166,10 +207,21 @@ func (s *supervisor) report(call string, code int) {
 	_ = agent.WriteFrame(s.replies, [][]byte{[]byte(Exited), []byte(call), []byte(strconv.Itoa(code))}) // the next read fails too
 }
 
-func (s *supervisor) kill(call string) {
+func (s *supervisor) answer(call string, succeeded bool) {
+	if succeeded {
+		s.report(call, 0)
+	} else {
+		s.report(call, 1)
+	}
+}
+
+// change kills a job once it has both started and been told to end.
+func (s *supervisor) change(call string, do func(*job)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if process := s.running[call]; process != nil {
-		_ = syscall.Kill(-process.Pid, syscall.SIGKILL) // it may just have ended
+	if j := s.running[call]; j != nil {
+		if do(j); j.killed && j.group != 0 {
+			_ = syscall.Kill(-j.group, syscall.SIGKILL) // it may just have ended
+		}
 	}
 }
