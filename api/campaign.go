@@ -10,7 +10,6 @@ const (
 )
 
 // With this header and value, a run that the workers have no room for is stored in the durable queue, and not refused.
-// It is no field of the request, since gateways of release 0.3 reject JSON with a field that they do not know.
 const (
 	IfBusyHeader = "Branchyard-If-Busy"
 	IfBusyQueue  = "queue"

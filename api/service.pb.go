@@ -125,7 +125,9 @@ type Caller struct {
 	Operator bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	Gateway  string                 `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// The fingerprint of the cluster's authority, which is also in each of its tokens.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Every node is of this release or a later one: 5 for 0.5. It is 0 until a cluster has been upgraded to that.
+	OldestRelease uint32 `protobuf:"varint,5,opt,name=oldest_release,json=oldestRelease,proto3" json:"oldest_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *Caller) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *Caller) GetOldestRelease() uint32 {
+	if x != nil {
+		return x.OldestRelease
+	}
+	return 0
 }
 
 type RunRequest struct {
@@ -5322,12 +5331,13 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1abranchyard/v1/backup.proto\x1a\x1cbranchyard/v1/campaign.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
-	"\x05Empty\"p\n" +
+	"\x05Empty\"\x97\x01\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"z\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12%\n" +
+	"\x0eoldest_release\x18\x05 \x01(\rR\roldestRelease\"z\n" +
 	"\n" +
 	"RunRequest\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12\x16\n" +

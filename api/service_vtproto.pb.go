@@ -47,6 +47,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.Operator = m.Operator
 	r.Gateway = m.Gateway
 	r.Cluster = m.Cluster
+	r.OldestRelease = m.OldestRelease
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1857,6 +1858,9 @@ func (this *Caller) EqualVT(that *Caller) bool {
 		return false
 	}
 	if this.Cluster != that.Cluster {
+		return false
+	}
+	if this.OldestRelease != that.OldestRelease {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4442,6 +4446,11 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestRelease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestRelease))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Cluster) > 0 {
 		i -= len(m.Cluster)
@@ -9134,6 +9143,9 @@ func (m *Caller) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OldestRelease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestRelease))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11183,6 +11195,25 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Cluster = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRelease", wireType)
+			}
+			m.OldestRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22986,6 +23017,25 @@ func (m *Caller) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Cluster = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRelease", wireType)
+			}
+			m.OldestRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

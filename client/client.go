@@ -13,6 +13,7 @@ import (
 	"errors"
 	mathrand "math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 )
 
 // Options says where a cluster is and how to treat its failures.
@@ -124,6 +126,7 @@ type bearer struct {
 
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", b.authorization)
+	request.Header.Set(api.ReleaseHeader, strconv.Itoa(upgrade.This))
 	if b.queuesIfBusy {
 		request.Header.Set(api.IfBusyHeader, api.IfBusyQueue)
 	}

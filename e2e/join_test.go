@@ -154,7 +154,7 @@ func TestCredentialsRotateWhileCommitsFlow(t *testing.T) {
 }
 
 func TestCredentialsChangeOnlyOnceEveryNodeIsUpgraded(t *testing.T) {
-	c, old := upRelease(t, lastRelease, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "1")
+	c, old := upRelease(t, refusedRelease, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "1")
 	for _, name := range []string{"gateway-1", "worker-1", "store-1", "sequencer-1"} {
 		contains(t, c.exits(1, "rotate", "token").stderr, "older version")
 		old.ok("node", "stop", name)

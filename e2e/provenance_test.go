@@ -63,10 +63,14 @@ func TestARestoreKeepsTheBlobsThatEachReleaseImported(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			c, old := upRelease(t, release, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "1")
 			repo := old.importUnclean()
-			// Its own backup does not say which files are an agent's. Only the imported revisions can.
+			// Before 0.4, its own backup does not say which files are an agent's. Only the imported revisions can.
 			fromOld := c.restoredFrom(old)
 			fromOld.exportsVerbatim(repo, "git.bat git.png")
-			fromOld.exportsVerbatim(t.TempDir(), "git.bat git.png run.bat run.png")
+			verbatim := "git.bat git.png run.bat run.png"
+			if release == "fd003297" {
+				verbatim = "git.bat git.png"
+			}
+			fromOld.exportsVerbatim(t.TempDir(), verbatim)
 			fromOld.ok("down")
 
 			c.ok("up")

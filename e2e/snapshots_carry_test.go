@@ -121,36 +121,11 @@ func TestARunOutlastsItsSnapshot(t *testing.T) {
 }
 
 func TestNoRunStartsFromASnapshotOnAnOlderWorker(t *testing.T) {
-	c, old := upRelease(t, lastRelease, oneOfEach...)
+	c, old := upRelease(t, refusedRelease, oneOfEach...)
 	old.ok("node", "stop", "gateway-1")
 	c.ok("node", "start", "gateway-1")
 	for _, flag := range []string{"--no-queue", "--queue"} {
 		contains(t, c.exits(1, "run", flag, "--from", "snap-1-2", "--", "true").stderr, "older version")
 		contains(t, c.exits(1, "run", flag, "--auto-apply", "--check", "false", "--", "true").stderr, "older version")
 	}
-}
-
-// An older worker that restarted the run, or applied its changes, would not keep the rest of its family from landing.
-func TestNoSnapshotIsTakenBesideAnOlderWorker(t *testing.T) {
-	c, old := upRelease(t, lastRelease, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "2")
-	old.ok("node", "stop", "worker-2")
-	for _, node := range []string{"store-1", "sequencer-1", "worker-1", "gateway-1"} {
-		old.ok("node", "stop", node)
-		c.ok("node", "start", node)
-	}
-	contains(t, c.sh("branchyard snapshot 2>&1 || true"), "worker-2 has an older version")
-	c.ok("node", "start", "worker-2")
-	contains(t, c.sh("branchyard snapshot"), "snap-")
-
-	c.ok("node", "stop", "worker-2")
-	late := old.command(t.Context(), "node", "start", "worker-2")
-	if err := late.Start(); err != nil {
-		t.Fatal(err)
-	}
-	eventually(t, "the older worker is refused", func() bool {
-		return strings.Contains(c.try("status").stdout, "older version than every node")
-	})
-	_ = late.Process.Kill() // it would wait for the worker to serve
-	_ = late.Wait()
-	c.ok("node", "stop", "--kill", "worker-2")
 }

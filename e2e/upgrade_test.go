@@ -1,9 +1,13 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -120,7 +124,7 @@ func TestARollingUpgradeFailsNoRun(t *testing.T) {
 }
 
 func TestAClientSendsNoRunThatAnOlderClusterWouldMisread(t *testing.T) {
-	c, old := upRelease(t, lastRelease, "--sequencers", "1", "--stores", "1", "--workers", "1", "--gateways", "1")
+	c, old := upRelease(t, refusedRelease, "--sequencers", "1", "--stores", "1", "--workers", "1", "--gateways", "1")
 	options := succeeds(client.FromFolder(c.dir))(t)
 	options.Patience = time.Second
 	caller := succeeds(client.New(options))(t)
@@ -134,4 +138,59 @@ from branchyard.cluster import Cluster, ClusterError
 cluster = Cluster.from_environment(patience=1)
 raises(ClusterError, cluster.start, "touch half", from_snapshot="snap-1-2")`)
 	old.prints("", "ls")
+}
+
+func TestNothingRunsBesideANodeThatIsTooOld(t *testing.T) {
+	c, old := upRelease(t, refusedRelease, oneOfEach...)
+	for _, node := range []string{"gateway-1", "store-1", "worker-1"} {
+		old.ok("node", "stop", node)
+		c.ok("node", "start", node)
+		contains(t, c.exits(1, "run", "--", "branchyard", "snapshot").stderr, "older version")
+	}
+	old.ok("node", "stop", "sequencer-1")
+	c.ok("node", "start", "sequencer-1")
+	c.awaitWhole()
+	contains(t, c.sh("branchyard snapshot"), "snap-")
+}
+
+func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
+	c, old := upRelease(t, lastRelease, "--stores", "1", "--gateways", "1", "--workers", "2")
+	restart := func(with *cluster, node string) {
+		c.ok("node", "stop", node)
+		with.ok("node", "start", node)
+		c.awaitWhole()
+	}
+	for _, node := range []string{"store-1", "sequencer-1", "sequencer-2", "sequencer-3", "worker-1", "worker-2"} {
+		restart(c, node)
+	}
+	contains(t, c.exits(1, "rotate", "certificates").stderr, "older version")
+	restart(old, "worker-2") // until the last step, each can be undone
+	restart(c, "worker-2")
+	restart(c, "gateway-1")
+	contains(t, old.exits(1, "backup", filepath.Join(t.TempDir(), "backup")).stderr, "older than the cluster")
+
+	for _, node := range []string{"sequencer-1", "worker-2"} {
+		data := filepath.Join(c.dir, "data", node)
+		eventually(t, node+" marks its folder", func() bool {
+			return bytes.Contains(succeeds(os.ReadFile(filepath.Join(data, "OWNER")))(t), []byte("release"))
+		})
+		c.ok("node", "stop", node)
+		contains(t, old.exits(1, "node", "start", node).stderr, "release 0.5 or later")
+
+		if err := os.RemoveAll(data); err != nil {
+			t.Fatal(err)
+		}
+		late := old.command(t.Context(), "node", "start", node)
+		if err := late.Start(); err != nil {
+			t.Fatal(err)
+		}
+		eventually(t, node+" is refused with an empty folder", func() bool {
+			log := succeeds(os.ReadFile(filepath.Join(c.dir, "logs", node+".log")))(t)
+			return strings.Contains(c.try("status").stdout+string(log), "older version than the cluster allows")
+		})
+		_ = late.Process.Kill() // it would wait for the node to serve
+		_ = late.Wait()
+		c.sh("touch " + node)
+		c.ok("node", "stop", "--kill", node)
+	}
 }

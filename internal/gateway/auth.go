@@ -19,10 +19,10 @@ import (
 
 // A roster indexes one configuration's tenants.
 type roster struct {
-	config  *pb.Config
-	tenants map[string]*api.Tenant
-	tokens  map[string]*api.Tenant // by hash
-	older   []string               // see olderNodes
+	config   *pb.Config
+	tenants  map[string]*api.Tenant
+	tokens   map[string]*api.Tenant // by hash
+	outdated string                 // see outdatedNode
 	// See indexForQueue.
 	schedulers []*pb.Node
 	window     int
@@ -30,7 +30,7 @@ type roster struct {
 
 func newRoster(config *pb.Config) *roster {
 	r := &roster{config: config, tenants: map[string]*api.Tenant{}, tokens: map[string]*api.Tenant{}}
-	r.older = olderNodes(config)
+	r.outdated = outdatedNode(config)
 	r.indexForQueue()
 	for _, tenant := range config.Tenants {
 		r.tenants[tenant.Name] = tenant
@@ -79,6 +79,9 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := g.authenticate(r)
+		if err == nil {
+			err = who.roster.checkReleases(r)
+		}
 		if err == nil {
 			var calls *counted
 			if calls, err = g.count(who, r.URL.Path); err == nil {
@@ -214,5 +217,8 @@ func (c *caller) actAs(name string) (*api.Tenant, error) {
 
 func (g *gateway) Ping(ctx context.Context, _ *api.Empty) (*api.Caller, error) {
 	who := callerOf(ctx)
-	return &api.Caller{Tenant: who.tenant, Operator: who.operator, Gateway: g.node.Name, Cluster: pki.ClusterOf(who.token)}, nil
+	return &api.Caller{
+		Tenant: who.tenant, Operator: who.operator, Gateway: g.node.Name, Cluster: pki.ClusterOf(who.token),
+		OldestRelease: who.roster.config.GetTrust().GetOldestRelease(),
+	}, nil
 }

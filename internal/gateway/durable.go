@@ -133,7 +133,7 @@ func (g *gateway) askScheduler(ctx context.Context, tenant string, call *pb.Queu
 
 // checkQueueing says why a caller may not queue runs like spec for a tenant now, if so.
 func (g *gateway) checkQueueing(who *caller, tenant *api.Tenant, spec *api.RunSpec) error {
-	if err := cmp.Or(checkImage(who, spec, tenant), who.roster.checkUnderstood(spec)); err != nil {
+	if err := checkImage(who, spec, tenant); err != nil {
 		return err
 	}
 	if err := cmp.Or(checkLimits(spec, tenant), checkLanding(who, spec, access.Rules{Tenant: tenant})); err != nil {

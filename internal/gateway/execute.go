@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +69,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	quotas := g.quotas.of(tenant.Name)
 	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
 	operator := who.operator && !spec.Open && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
-	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant), who.roster.checkUnderstood(spec),
+	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant),
 		checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
 	if refusal == nil {
 		refusal = quotas.enterRun(time.Now(), request.Resent, who.waited)
@@ -211,8 +210,7 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 	g, tenant := e.gateway, e.Request.Spec.Tenant
 	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator}.NeedsSandbox(e.Request.Spec)
 	place := func() *worker {
-		except := slices.Concat(full, e.caller.roster.tooOldFor(request.Spec))
-		return g.placer.placeAway(time.Now(), tenant, sandbox, request.LostWorker, except)
+		return g.placer.placeAway(time.Now(), tenant, sandbox, request.LostWorker, full)
 	}
 	target := place()
 	for soon := g.contact.soon(); target == nil; target = place() {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,10 +27,8 @@ func (g *gateway) ListImages(ctx context.Context, _ *api.Empty) (*api.ImageList,
 	return list, nil
 }
 
-// mayManageImages waits for the whole cluster's upgrade. An older store would collect an image's parts, and an older
-// worker would run without the image.
 func mayManageImages(who *caller) error {
-	return cmp.Or(who.mustBeOperator("manage images"), who.roster.checkUpgraded())
+	return who.mustBeOperator("manage images")
 }
 
 func (g *gateway) AddImage(ctx context.Context, request *api.AddImageRequest) (*api.Image, error) {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -58,11 +57,9 @@ func (g *gateway) Join(ctx context.Context, request *api.JoinRequest) (*api.Join
 	return &api.JoinResult{Settings: encoded}, err
 }
 
-// ChangeTrust waits for the whole cluster's upgrade. An older sequencer would drop the change, and an older gateway
-// would go on accepting a revoked token. One that is down counts too, since it may come back.
 func (g *gateway) ChangeTrust(ctx context.Context, request *api.ChangeTrustRequest) (*api.Empty, error) {
 	who := callerOf(ctx)
-	if err := cmp.Or(who.mustBeOperator("change the cluster's credentials"), who.roster.checkUpgraded()); err != nil {
+	if err := who.mustBeOperator("change the cluster's credentials"); err != nil {
 		return nil, err
 	}
 	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, "the cluster's trust"), &pb.Configure{Trust: request.Change})

@@ -10,7 +10,7 @@ import (
 
 // move serves workerapi.Move. The leader lets no worker but the run's own give it away, and starts no run this way.
 func (g *gateway) move(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
-	tried := append([]string{request.LostWorker}, g.currentRoster().older...)
+	tried := []string{request.LostWorker}
 	switch {
 	case !g.placer.hasOther(time.Now(), tried...):
 		return &pb.Executed{Status: pb.Response_FENCED, Error: "no other worker is up"}, nil

@@ -1,43 +1,48 @@
 package gateway
 
 import (
+	"net/http"
+	"slices"
+	"strings"
+
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// olderNodes names those of release 0.3.
-func olderNodes(config *pb.Config) (names []string) {
+// outdatedNode names a node that is up though it is too old to serve beside this one.
+func outdatedNode(config *pb.Config) string {
 	for _, n := range config.GetNodes() {
-		if !n.KnowsTrust {
-			names = append(names, n.Name)
+		if upgrade.ReleaseOf(n) < upgrade.Last && !n.Lost {
+			return n.Name
 		}
 	}
-	return names
+	return ""
 }
 
-// checkUpgraded fails while any node is of release 0.3. Once it has passed, the leader lets no such node register.
-func (r *roster) checkUpgraded() error {
-	if len(r.older) > 0 {
-		return failure(connect.CodeFailedPrecondition, "%s has an older version: upgrade or remove it first", r.older[0])
+// servedBesideOutdated lists the calls with which an operator finds and removes a node that is too old, or stops a tenant.
+var servedBesideOutdated = []string{
+	apiconnect.BranchyardPingProcedure, apiconnect.BranchyardGetStatusProcedure, apiconnect.BranchyardConfigureProcedure,
+	apiconnect.BranchyardListTenantsProcedure, apiconnect.BranchyardSetTenantProcedure, apiconnect.BranchyardRevokeTokensProcedure,
+}
+
+// checkReleases refuses a call that an old node would mishandle, or whose old caller would.
+func (r *roster) checkReleases(call *http.Request) error {
+	if r.outdated != "" && !slices.Contains(servedBesideOutdated, call.URL.Path) {
+		return failure(connect.CodeFailedPrecondition,
+			"%s has an older version than 0.%d, and cannot serve beside this one: stop it, or start it with this version", r.outdated, upgrade.Last)
+	}
+	// Every backup lists the mailboxes. An older program's would leave out what that program does not know of.
+	if call.URL.Path == apiconnect.BranchyardListMailboxesProcedure && fromOlderCommand(call.Header) {
+		return failure(connect.CodeFailedPrecondition, "this program is older than the cluster: use one of 0.%d or later", upgrade.This)
 	}
 	return nil
 }
 
-// checkUnderstood refuses such a run until the upgrade is complete.
-func (r *roster) checkUnderstood(spec *api.RunSpec) error {
-	if !upgrade.NeededBy(spec) {
-		return nil
-	}
-	return r.checkUpgraded()
-}
-
-// tooOldFor names the nodes that a run must not go to. An import's check needs this, since it is never refused.
-func (r *roster) tooOldFor(spec *api.RunSpec) []string {
-	if !upgrade.NeededBy(spec) {
-		return nil
-	}
-	return r.older
+// fromOlderCommand recognizes the Go client of an earlier release, as its command line sets it up.
+func fromOlderCommand(header http.Header) bool {
+	return strings.HasPrefix(header.Get("User-Agent"), "connect-go/") && header.Get(api.ReleaseHeader) == "" && header.Get(api.IfBusyHeader) == ""
 }

@@ -170,7 +170,7 @@ func (w *world) sandboxWait() time.Duration {
 }
 
 func (w *world) heartbeat() {
-	beat := &pb.Heartbeat{Node: &pb.Node{Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
+	beat := &pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
 	if w.full() {
 		for i, t := range w.source.Header().Tenants {
 			// Queues wander: at any time a third of the tenants have none, and a third have twice the mean.

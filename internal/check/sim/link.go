@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/configdelta"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -49,7 +50,7 @@ func (s *simulation) startLink(machine *world.Machine, role string, report func(
 
 func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 	name := l.machine.Name
-	node := &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation, KnowsTrust: true}
+	node := &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation, KnowsTrust: true, Release: upgrade.This}
 	beat := &pb.Heartbeat{Node: node}
 	l.configs.Describe(beat)
 	report(beat)

@@ -34,7 +34,7 @@ and every tenant's secrets, so guard the token as you would a node's file.`,
 		Example: "  branchyard node token",
 		Args:    cobra.NoArgs,
 		RunE: cli.Connected(func(c cli.Call) error {
-			cluster, err := openFolder()
+			cluster, err := openCalledFolder()
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
@@ -26,6 +27,23 @@ func openFolder() (*identity.Cluster, error) {
 	return identity.Open(dir)
 }
 
+// openCalledFolder is for a command that uses both the folder and a client, which the environment names separately.
+func openCalledFolder() (*identity.Cluster, error) {
+	cluster, err := openFolder()
+	if err != nil {
+		return nil, err
+	}
+	authority, err := cluster.Authority()
+	if err != nil {
+		return nil, err
+	}
+	called, err := client.FromEnvironment()
+	if err == nil && pki.ClusterOf(called.Token) != authority.Cluster() {
+		err = cli.UsageError("the token is of another cluster than the one in %s: make BRANCHYARD_DIR and BRANCHYARD_TOKEN name the same", cluster.Dir)
+	}
+	return cluster, err
+}
+
 func newNodeAdd() *cobra.Command {
 	return &cobra.Command{
 		Use:   "add ROLE [HOST[:PORT][@ZONE]]",
@@ -37,7 +55,7 @@ In a local cluster with zones, the node goes to the zone that has the fewest of 
 		Example: "  branchyard node add worker\n  branchyard node add store s4@east",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: cli.Connected(func(c cli.Call) error {
-			cluster, err := openFolder()
+			cluster, err := openCalledFolder()
 			if err != nil {
 				return err
 			}
@@ -176,7 +194,7 @@ func newNodeRemove() *cobra.Command {
 }
 
 func removeNode(c cli.Call) error {
-	cluster, err := openFolder()
+	cluster, err := openCalledFolder()
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 )
 
 func newRotate() *cobra.Command {
@@ -84,9 +86,9 @@ certificate. For a local cluster, one call does all of that but for the joined w
 		Example: "  branchyard rotate certificates\n  branchyard rotate certificates --finish",
 		Args:    cobra.NoArgs,
 		RunE: cli.Connected(func(c cli.Call) error {
-			cluster, err := openFolder()
+			cluster, err := openCalledFolder()
 			if err == nil && !finish {
-				err = reissue(c.Context(), cluster)
+				err = reissue(c, cluster)
 			}
 			if err != nil {
 				return err
@@ -106,9 +108,17 @@ certificate. For a local cluster, one call does all of that but for the joined w
 	return command
 }
 
-// reissue begins a generation. In a local cluster it restarts the running nodes in it.
-func reissue(ctx context.Context, cluster *identity.Cluster) error {
-	err := cluster.Edit(func() error {
+// reissue begins a generation. In a local cluster it restarts the running nodes in it, with this program, which
+// must therefore be the one that they have.
+func reissue(c cli.Call, cluster *identity.Cluster) error {
+	ctx := c.Context()
+	caller, err := c.Cluster.Ping(ctx)
+	if err != nil {
+		return err
+	} else if caller.OldestRelease < upgrade.This {
+		return errors.New("some nodes have an older version than this program: upgrade or remove them first")
+	}
+	err = cluster.Edit(func() error {
 		cluster.Generation++
 		cluster.SplitKeys = true
 		return nil

@@ -27,8 +27,13 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
-// format is the version of every JSON file here.
-const format = 1
+const (
+	// format is the version of the JSON files here.
+	format = 1
+	// authorityFormat is that of authority.json, without which nothing here can be saved. Releases before 0.5 read only
+	// version 1. So they still find the cluster, and cannot drop what they do not know from its files.
+	authorityFormat = 2
+)
 
 // ErrNoCluster says that a folder holds no cluster.
 var ErrNoCluster = errors.New("no cluster")
@@ -94,7 +99,7 @@ func Create(c *Cluster) error {
 		return err
 	}
 	if err := errors.Join(
-		writeJSON(c.path("authority.json"), authorityFile{format, authority}),
+		writeJSON(c.path("authority.json"), authorityFile{authorityFormat, authority}),
 		renameio.WriteFile(c.path("authority.pem"), []byte(authority.Certificate), 0o644),
 		c.SetAdminToken(authority.NewToken(0)),
 	); err != nil {
@@ -107,7 +112,7 @@ func Create(c *Cluster) error {
 // Open reads the cluster in dir.
 func Open(dir string) (*Cluster, error) {
 	c := &Cluster{Dir: dir}
-	err := readJSON(c.path("cluster.json"), c, &c.Format)
+	err := readJSON(c.path("cluster.json"), c, &c.Format, format)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s: start one with `branchyard up`, or set BRANCHYARD_ADDR and BRANCHYARD_TOKEN", ErrNoCluster, dir)
 	}
@@ -123,12 +128,19 @@ func (c *Cluster) Save() error {
 	if err != nil {
 		return err
 	}
+	authority, err := c.Authority()
+	if err != nil {
+		return err
+	}
+	if err := writeJSON(c.path("authority.json"), authorityFile{authorityFormat, authority}); err != nil {
+		return err
+	}
 	for _, member := range c.Members {
 		settings := Settings{
 			Format: format, Member: member, Options: c.Options, Sequencers: c.WithRole(Sequencer),
 			AdminTokenHash: pki.HashToken(token), Routes: c.Routes[member.Name],
 		}
-		if err := c.addCredentials(&settings); err != nil {
+		if err := c.addCredentials(&settings, authority); err != nil {
 			return err
 		}
 		if err := writeJSON(c.SettingsPath(member.Name), settings); err != nil {
@@ -139,11 +151,7 @@ func (c *Cluster) Save() error {
 	return writeJSON(c.path("cluster.json"), c)
 }
 
-func (c *Cluster) addCredentials(to *Settings) error {
-	authority, err := c.Authority()
-	if err != nil {
-		return err
-	}
+func (c *Cluster) addCredentials(to *Settings, authority pki.Credentials) (err error) {
 	if to.Role == Sequencer {
 		to.SigningShare = authority.SigningShare()
 	}
@@ -196,7 +204,7 @@ func (c *Cluster) Issue(name, role, host string) (pki.Credentials, error) {
 // Authority returns the credentials that sign all others.
 func (c *Cluster) Authority() (pki.Credentials, error) {
 	var authority authorityFile
-	err := readJSON(c.path("authority.json"), &authority, &authority.Format)
+	err := readJSON(c.path("authority.json"), &authority, &authority.Format, authorityFormat)
 	return authority.Credentials, err
 }
 
@@ -257,7 +265,7 @@ func Plaintext(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-func readJSON(path string, into any, version *int) error {
+func readJSON(path string, into any, version *int, newest int) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -265,8 +273,8 @@ func readJSON(path string, into any, version *int) error {
 	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), into); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if *version != format {
-		return fmt.Errorf("%s has format %d, and this program reads format %d", path, *version, format)
+	if *version < 1 || *version > newest {
+		return fmt.Errorf("%s has format %d, and this program reads format %d", path, *version, newest)
 	}
 	return nil
 }

@@ -75,6 +75,6 @@ type Settings struct {
 // ReadSettings reads a node's file.
 func ReadSettings(path string) (Settings, error) {
 	var settings Settings
-	err := readJSON(path, &settings, &settings.Format)
+	err := readJSON(path, &settings, &settings.Format, format)
 	return settings, err
 }

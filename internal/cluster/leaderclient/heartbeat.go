@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -123,6 +124,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 		beat.Problem = err.Error()
 	}
 	beat.Node.Joined, beat.Node.Generation, beat.Node.KnowsTrust = settings.Joined, l.node.Generation, true
+	beat.Node.Release = upgrade.This
 	l.configs.Describe(beat)
 	l.report(beat)
 	beat.Stopping = l.node.Stopping.Load()

@@ -6,22 +6,16 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -79,12 +73,12 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := claim(dir, settings); err != nil {
+	trusted := &trust{}
+	trusted.load(dir)
+	if err := claim(dir, settings, trusted.upgraded()); err != nil {
 		lock.Close()
 		return nil, err
 	}
-	trusted := &trust{}
-	trusted.load(dir)
 	n := &Node{
 		Generation: settings.Credentials.Generation(), trust: trusted, trustChanged: make(chan struct{}, 1),
 		Name: settings.Name, Role: settings.Role, Dir: dir, Incarnation: NewIncarnation(), Settings: settings,
@@ -123,25 +117,6 @@ func NewIncarnation() uint64 {
 	rand.Read(random[:])
 	return binary.LittleEndian.Uint64(random[:]) | 1
 }
-
-// claim marks dir as this node's. A mark that cannot be understood is damage, which the role deals with.
-func claim(dir string, settings identity.Settings) error {
-	path, owner := filepath.Join(dir, "OWNER"), fmt.Sprintf("node %s of cluster %s", settings.Name, settings.Credentials.Cluster())
-	mark, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if string(mark) == sealed(owner) {
-		return nil
-	}
-	if other, _, _ := strings.Cut(string(mark), "\n"); string(mark) == sealed(other) {
-		return fmt.Errorf("%s holds the data of %s, not of %s", dir, other, owner)
-	}
-	return renameio.WriteFile(path, []byte(sealed(owner)), 0o600)
-}
-
-// sealed writes a line twice, so that damage to one copy shows.
-func sealed(line string) string { return line + "\n" + line + "\n" }
 
 // Listen opens both sockets and serves them until Close. Register handlers first.
 func (n *Node) Listen() error {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +14,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -22,10 +23,14 @@ import (
 const trustName = "TRUST"
 
 // trust is the newest pb.Trust that a node has heard.
-type trust struct{ current atomic.Pointer[pb.Trust] }
+type trust struct {
+	current  atomic.Pointer[pb.Trust]
+	outdated atomic.Pointer[[]string] // see the function
+}
 
 // load passes over a file that is missing or damaged, since the first heartbeat brings the trust again.
 func (t *trust) load(dir string) {
+	t.outdated.Store(new([]string))
 	file, _ := os.ReadFile(filepath.Join(dir, trustName))
 	sum, message := file[:min(len(file), sha256.Size)], file[min(len(file), sha256.Size):]
 	stored, want := &pb.Trust{}, sha256.Sum256(message)
@@ -34,13 +39,17 @@ func (t *trust) load(dir string) {
 	}
 }
 
-func (t *trust) refusal(chain []*x509.Certificate) error {
+func (t *trust) upgraded() bool { return t.current.Load().GetOldestRelease() >= upgrade.This }
+
+func (t *trust) refusal(peer tls.ConnectionState) error {
 	current := t.current.Load()
-	switch name, generation := pki.Peer(chain); {
+	switch name, generation := pki.Peer(peer.PeerCertificates); {
 	case slices.Contains(current.GetRemoved(), name):
 		return fmt.Errorf("%s was removed from the cluster: stop it, and add a new node", name)
 	case generation < current.GetOldestGeneration():
 		return fmt.Errorf("the certificate of %s has been retired: start it with its new file, or a new join token", name)
+	case peer.NegotiatedProtocol != rpc.Protocol && (t.upgraded() || slices.Contains(*t.outdated.Load(), name)):
+		return fmt.Errorf("%s has an older version than the cluster allows: upgrade it", name)
 	}
 	return nil
 }
@@ -53,7 +62,7 @@ func (t *trust) forDialling(config *tls.Config) *tls.Config {
 		if err := config.VerifyConnection(state); err != nil {
 			return err
 		}
-		return t.refusal(state.PeerCertificates)
+		return t.refusal(state)
 	}
 	return dialling
 }
@@ -61,6 +70,9 @@ func (t *trust) forDialling(config *tls.Config) *tls.Config {
 // SetConfig takes a configuration's sequencers, and its trust unless the node has a newer one. One goroutine calls it.
 func (n *Node) SetConfig(config *pb.Config) {
 	n.config.Store(config)
+	if names := outdated(config); !slices.Equal(names, *n.trust.outdated.Swap(&names)) {
+		n.Server.SetDistrust(n.trust.refusal)
+	}
 	next := config.Trust
 	if next.GetRevision() <= n.trust.current.Load().GetRevision() {
 		return
@@ -85,6 +97,9 @@ func (n *Node) keepTrust() {
 		sum := sha256.Sum256(message)
 		if err := renameio.WriteFile(filepath.Join(n.Dir, trustName), append(sum[:], message...), 0o600); err != nil {
 			n.Log.Warn("keeping the list of revoked credentials", "error", err)
+		}
+		if err := claim(n.Dir, n.Settings, n.trust.upgraded()); err != nil {
+			n.Log.Warn("marking the node's folder with its release", "error", err)
 		}
 	}
 }

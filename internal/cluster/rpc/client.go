@@ -40,7 +40,7 @@ type Pool struct {
 // NewPool returns a pool that dials with config. An address among the keys of routes is reached through its value.
 func NewPool(config *tls.Config, routes map[string]string) *Pool {
 	config = config.Clone()
-	config.NextProtos = []string{Protocol}
+	config.NextProtos = protocols
 	config.DynamicRecordSizingDisabled = true
 	p := &Pool{tls: config, routes: routes}
 	go p.watch()

@@ -15,8 +15,11 @@ import (
 	"slices"
 )
 
-// Protocol is negotiated in the TLS handshake, so that nodes with different framing never talk.
-const Protocol = "branchyard/1"
+// Protocol is negotiated in the TLS handshake, and shows that both ends are of release 0.5 or later.
+const Protocol = "branchyard/5"
+
+// protocols adds that of release 0.4, whose framing is the same.
+var protocols = []string{Protocol, "branchyard/1"}
 
 // MaxMessage bounds one request or reply, in bytes. It is all that a header can say, so that any entry in a log can be sent.
 const MaxMessage = math.MaxUint32

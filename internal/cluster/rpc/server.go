@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -30,7 +29,7 @@ type Server struct {
 }
 
 // A Distrust returns why a caller is refused, though its chain of certificates has been verified, or nil.
-type Distrust func(chain []*x509.Certificate) error
+type Distrust func(peer tls.ConnectionState) error
 
 // SetDistrust judges every later call, also on the connections that are open.
 func (s *Server) SetDistrust(distrust Distrust) { s.distrust.Store(&distrust) }
@@ -50,7 +49,7 @@ func (h handler) allows(roles []string) bool {
 // NewServer returns a server for a TLS configuration that verifies its callers' certificates.
 func NewServer(config *tls.Config) *Server {
 	config = config.Clone()
-	config.NextProtos = []string{Protocol}
+	config.NextProtos = protocols
 	config.DynamicRecordSizingDisabled = true
 	return &Server{tls: config, handlers: map[uint16]handler{}}
 }
@@ -88,13 +87,13 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 	if conn.HandshakeContext(handshake) != nil {
 		return
 	}
-	chain := conn.ConnectionState().PeerCertificates
-	roles := pki.Roles(chain[0])
+	peer := conn.ConnectionState()
+	roles := pki.Roles(peer.PeerCertificates[0])
 	var judge *Distrust
 	var verdict error
 	refusal := func() error {
 		if latest := s.distrust.Load(); latest != judge {
-			judge, verdict = latest, (*latest)(chain)
+			judge, verdict = latest, (*latest)(peer)
 		}
 		return verdict
 	}

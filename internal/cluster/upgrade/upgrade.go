@@ -1,4 +1,4 @@
-// Package upgrade tells which requests the last release does not understand.
+// Package upgrade tells which releases may serve together.
 package upgrade
 
 import "github.com/branchyard/branchyard/api"

@@ -57,9 +57,6 @@ func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
 	if fenced := rm.checkLease(c); fenced != nil {
 		return fenced
 	}
-	if err := s.checkSnapshotAllowed(accept); err != nil {
-		return invalid(err)
-	}
 	t := s.tenants[cmp.Or(c.request.Tenant, api.DefaultTenant)]
 	if refusal := rm.admit(t, accept); refusal != nil {
 		return refusal

@@ -68,6 +68,9 @@ func (s *State) applyReconfigured(change *pb.Reconfigured) {
 	if change.Trust != nil {
 		applyTrustChange(config, change.Trust)
 	}
+	if change.OldestRelease > 0 {
+		nextTrust(config).OldestRelease = change.OldestRelease
+	}
 	if len(change.Shards) > 0 {
 		config.Shards = change.Shards
 	}

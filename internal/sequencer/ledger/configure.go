@@ -118,6 +118,10 @@ func (nm *nodeManager) removeNode(name string) error {
 	if s.wasRemoved(name) {
 		return nil
 	}
+	otherSequencer := func(other *pb.Node) bool { return other.Role == roleSequencer && other.Name != name }
+	if s.nodes[name].GetRole() == roleSequencer && !slices.ContainsFunc(s.config.Nodes, otherSequencer) {
+		return fmt.Errorf("%s is the only sequencer: add another first", name)
+	}
 	for i, shard := range s.config.Shards {
 		if slices.Contains(slices.Concat(shard.Replicas, shard.Joining, shard.Leaving), name) {
 			return fmt.Errorf("%s still has shard %d: drain it, and wait until its shards have moved", name, i)

@@ -85,7 +85,7 @@ func TestALateFirstHeartbeatDisplacesNobody(t *testing.T) {
 	c := newCluster(t, Options{})
 	var late []*pb.Heartbeat
 	for incarnation := range uint64(3) {
-		late = append(late, &pb.Heartbeat{Node: &pb.Node{Name: "w", Role: roleWorker, Incarnation: incarnation + 1}, First: true, Replaces: incarnation})
+		late = append(late, &pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: "w", Role: roleWorker, Incarnation: incarnation + 1}, First: true, Replaces: incarnation})
 		c.boot("w", roleWorker, incarnation+2)
 	}
 	run := c.start("a")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -155,7 +156,7 @@ func (c *cluster) beat(beat *pb.Heartbeat) *answer {
 
 func (c *cluster) boot(name, role string, incarnation uint64) *pb.Heartbeat {
 	c.stop(name)
-	node := &pb.Node{Name: name, Role: role, Incarnation: incarnation, KnowsTrust: true}
+	node := &pb.Node{Name: name, Role: role, Incarnation: incarnation, KnowsTrust: true, Release: upgrade.This}
 	beat := &pb.Heartbeat{Node: node, First: true, Replaces: c.follower.nodes[name].GetIncarnation()}
 	c.beat(beat).ok()
 	beat.First = false

@@ -66,8 +66,6 @@ func (nm *nodeManager) observe(node *pb.Node, o health.Observation) health.Obser
 		o = health.Observation{Silent: true, Lasted: nm.clock - m.heard}
 	case m.heartbeat.GetProblem() != "":
 		o = health.Observation{Problem: m.heartbeat.Problem}
-	case m.heartbeat.GetStuck(): // release 0.3 gives the reason only as a note
-		o.Problem = m.heartbeat.Note
 	}
 	o.Name, o.Role = node.Name, node.Role
 	switch node.Role {

@@ -102,8 +102,8 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))
 	case known == nil && len(s.nodes) >= maxNodes:
 		return invalid(fmt.Errorf("a cluster may have at most %d nodes: remove some that are gone", maxNodes))
-	case fresh && s.undoesUpgrade(node):
-		return invalid(fmt.Errorf("%s has an older version than every node of the cluster: upgrade it", node.Name))
+	case fresh && s.checkRelease(node) != nil:
+		return invalid(s.checkRelease(node))
 	case fresh:
 		if !nm.loseRunsOf(known, "restarted") {
 			nm.health.monitor.Restarted(node.Name)
@@ -122,6 +122,7 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 			nm.placeFirstShards()
 		}
 	}
+	nm.completeUpgrade()
 	m := nm.members[node.Name]
 	nm.countCPU(m, beat)
 	nm.pins.hear(node.Incarnation, beat.PinnedVersion, nm.clock)

@@ -82,10 +82,6 @@ func (rm *runManager) restart(r *run, c *call) *pb.Response {
 	if denial := cmp.Or(rm.checkLease(c), rm.refusals.doubt(accept)); denial != nil {
 		return denial
 	}
-	if r.Snapshot != "" && !rm.state.nodes[accept.Node].GetKnowsTrust() { // an open branch may move during an upgrade
-		rm.killLost(r, "was lost, and "+accept.Node+" is too old for a run that has taken a snapshot")
-		return &pb.Response{Status: pb.Response_ENDED}
-	}
 	if !r.orphaned {
 		rm.loseWorker(r, "was left by the client", false)
 	}

@@ -238,21 +238,3 @@ func TestAWorkersNoticeOutlivesTheLeader(t *testing.T) {
 	receipt := c.restart("a").submit(nil, create("x")).commits()
 	same(t, fmt.Sprint(receipt.Interruptions, receipt.LostWorkers), "1 2")
 }
-
-func TestNoOlderWorkerRestartsARunThatTookASnapshot(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		c := newCluster(t, Options{})
-		amend := &pb.Amend{Snapshot: "snap-1-2", SnapshotSerial: 1}
-		c.startRestartable("a", 0).amend(amend).ok()
-		beat := c.boot("w", roleWorker, c.follower.nodes["w"].Incarnation+1)
-		beat.Node.KnowsTrust = upgraded
-		c.beat(beat).ok()
-		_, answer := c.acceptWith("a", restarting)
-		if upgraded {
-			same(t, answer.ok().Start.Snapshot, amend.Snapshot)
-		} else {
-			answer.is(pb.Response_ENDED)
-			same(t, c.reason("a"), api.ReasonWorkerLost)
-		}
-	}
-}

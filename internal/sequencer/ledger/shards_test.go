@@ -113,7 +113,7 @@ func TestARemovedNodeNeverRegistersAgain(t *testing.T) {
 		c.configure(&pb.Configure{RemoveNode: name}).ok()
 		c.failOver()
 		for incarnation := range uint64(3) {
-			c.beat(&pb.Heartbeat{Node: &pb.Node{Name: name, Role: roleWorker, Incarnation: incarnation}, First: true}).is(pb.Response_INVALID)
+			c.beat(&pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: name, Role: roleWorker, Incarnation: incarnation}, First: true}).is(pb.Response_INVALID)
 		}
 	}
 	same(t, len(c.follower.Config().Nodes), 0)

@@ -165,8 +165,10 @@ type Trust struct {
 	OldestGeneration uint32   `protobuf:"varint,3,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
 	// If there are any, they take the place of the hash in a node's file.
 	OperatorTokenHashes [][]byte `protobuf:"bytes,4,rep,name=operator_token_hashes,json=operatorTokenHashes,proto3" json:"operator_token_hashes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// No node talks to one of an earlier release. See package upgrade.
+	OldestRelease uint32 `protobuf:"varint,5,opt,name=oldest_release,json=oldestRelease,proto3" json:"oldest_release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trust) Reset() {
@@ -227,6 +229,13 @@ func (x *Trust) GetOperatorTokenHashes() [][]byte {
 	return nil
 }
 
+func (x *Trust) GetOldestRelease() uint32 {
+	if x != nil {
+		return x.OldestRelease
+	}
+	return 0
+}
+
 // Node is one process.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -245,7 +254,7 @@ type Node struct {
 	Slots uint32 `protobuf:"varint,8,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Where clients reach a gateway, and where any node serves health and metrics.
 	HttpAddress string `protobuf:"bytes,9,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	// A gateway that can schedule tenants' queues. Those of release 0.3 cannot.
+	// A gateway that can schedule tenants' queues.
 	Schedules bool `protobuf:"varint,80,opt,name=schedules,proto3" json:"schedules,omitempty"`
 	// The machines that may fail together with its own. Empty if the operator named none.
 	Zone string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -257,10 +266,12 @@ type Node struct {
 	Joined bool `protobuf:"varint,30,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Of its certificate.
 	Generation uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
-	// It keeps and obeys Config.trust. Nodes of release 0.3 do not.
+	// It is of release 0.4 or later.
 	KnowsTrust bool `protobuf:"varint,32,opt,name=knows_trust,json=knowsTrust,proto3" json:"knows_trust,omitempty"`
 	// A worker that has been told to stop. The leader sets it, so that the next leader knows too.
-	Stopping      bool `protobuf:"varint,33,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,33,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// See package upgrade. Release 0.4 does not set it.
+	Release       uint32 `protobuf:"varint,34,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +425,13 @@ func (x *Node) GetStopping() bool {
 	return false
 }
 
+func (x *Node) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -555,12 +573,13 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\x12/\n" +
 	"\x05trust\x18\x1e \x01(\v2\x19.branchyard.cluster.TrustR\x05trust\x123\n" +
 	"\tjoin_keys\x18\x1f \x03(\v2\x16.branchyard.v1.JoinKeyR\bjoinKeys\x12,\n" +
-	"\x06images\x18x \x03(\v2\x14.branchyard.v1.ImageR\x06images\"\x9e\x01\n" +
+	"\x06images\x18x \x03(\v2\x14.branchyard.v1.ImageR\x06images\"\xc5\x01\n" +
 	"\x05Trust\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aremoved\x18\x02 \x03(\tR\aremoved\x12+\n" +
 	"\x11oldest_generation\x18\x03 \x01(\rR\x10oldestGeneration\x122\n" +
-	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\"\xc2\x03\n" +
+	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\x12%\n" +
+	"\x0eoldest_release\x18\x05 \x01(\rR\roldestRelease\"\xdc\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -581,7 +600,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vknows_trust\x18  \x01(\bR\n" +
 	"knowsTrust\x12\x1a\n" +
-	"\bstopping\x18! \x01(\bR\bstopping\"W\n" +
+	"\bstopping\x18! \x01(\bR\bstopping\x12\x18\n" +
+	"\arelease\x18\" \x01(\rR\arelease\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +

@@ -98,6 +98,7 @@ func (m *Trust) CloneVT() *Trust {
 	r := new(Trust)
 	r.Revision = m.Revision
 	r.OldestGeneration = m.OldestGeneration
+	r.OldestRelease = m.OldestRelease
 	if rhs := m.Removed; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -145,6 +146,7 @@ func (m *Node) CloneVT() *Node {
 	r.Generation = m.Generation
 	r.KnowsTrust = m.KnowsTrust
 	r.Stopping = m.Stopping
+	r.Release = m.Release
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -379,6 +381,9 @@ func (this *Trust) EqualVT(that *Trust) bool {
 			return false
 		}
 	}
+	if this.OldestRelease != that.OldestRelease {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -441,6 +446,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Stopping != that.Stopping {
+		return false
+	}
+	if this.Release != that.Release {
 		return false
 	}
 	if this.Schedules != that.Schedules {
@@ -726,6 +734,11 @@ func (m *Trust) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestRelease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestRelease))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.OperatorTokenHashes) > 0 {
 		for iNdEx := len(m.OperatorTokenHashes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OperatorTokenHashes[iNdEx])
@@ -798,6 +811,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Release != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Release))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Stopping {
 		i--
@@ -1155,6 +1175,9 @@ func (m *Trust) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OldestRelease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestRelease))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1218,6 +1241,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Stopping {
 		n += 3
+	}
+	if m.Release != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Release))
 	}
 	if m.Schedules {
 		n += 3
@@ -1796,6 +1822,25 @@ func (m *Trust) UnmarshalVT(dAtA []byte) error {
 			m.OperatorTokenHashes = append(m.OperatorTokenHashes, make([]byte, postIndex-iNdEx))
 			copy(m.OperatorTokenHashes[len(m.OperatorTokenHashes)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRelease", wireType)
+			}
+			m.OldestRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2226,6 +2271,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)
@@ -3095,6 +3159,25 @@ func (m *Trust) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OperatorTokenHashes = append(m.OperatorTokenHashes, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRelease", wireType)
+			}
+			m.OldestRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3549,6 +3632,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)

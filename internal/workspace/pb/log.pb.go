@@ -1181,7 +1181,9 @@ type Reconfigured struct {
 	// As remove_node, but the node may register again.
 	ForgetNode string `protobuf:"bytes,31,opt,name=forget_node,json=forgetNode,proto3" json:"forget_node,omitempty"`
 	// One with no digest takes the name away.
-	SetImage      *api.Image `protobuf:"bytes,120,opt,name=set_image,json=setImage,proto3" json:"set_image,omitempty"`
+	SetImage *api.Image `protobuf:"bytes,120,opt,name=set_image,json=setImage,proto3" json:"set_image,omitempty"`
+	// Raises Trust.oldest_release.
+	OldestRelease uint32 `protobuf:"varint,90,opt,name=oldest_release,json=oldestRelease,proto3" json:"oldest_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1270,6 +1272,13 @@ func (x *Reconfigured) GetSetImage() *api.Image {
 		return x.SetImage
 	}
 	return nil
+}
+
+func (x *Reconfigured) GetOldestRelease() uint32 {
+	if x != nil {
+		return x.OldestRelease
+	}
+	return 0
 }
 
 // Fenced says that a call with a Fence was decided. It has hashes of the fence's texts.
@@ -1904,7 +1913,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"oldest_pin\x18Z \x01(\x04R\toldestPin\"2\n" +
 	"\bKeptFork\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\x8f\x03\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xb6\x03\n" +
 	"\fReconfigured\x123\n" +
 	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
@@ -1916,7 +1925,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x12\x1f\n" +
 	"\vforget_node\x18\x1f \x01(\tR\n" +
 	"forgetNode\x121\n" +
-	"\tset_image\x18x \x01(\v2\x14.branchyard.v1.ImageR\bsetImageB\x10\n" +
+	"\tset_image\x18x \x01(\v2\x14.branchyard.v1.ImageR\bsetImage\x12%\n" +
+	"\x0eoldest_release\x18Z \x01(\rR\roldestReleaseB\x10\n" +
 	"\x0e_keep_versions\"H\n" +
 	"\x06Fenced\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +

@@ -417,6 +417,7 @@ func (m *Reconfigured) CloneVT() *Reconfigured {
 	r.SetNode = m.SetNode.CloneVT()
 	r.RemoveNode = m.RemoveNode
 	r.ForgetNode = m.ForgetNode
+	r.OldestRelease = m.OldestRelease
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Shard, len(rhs))
 		for k, v := range rhs {
@@ -1450,6 +1451,9 @@ func (this *Reconfigured) EqualVT(that *Reconfigured) bool {
 		return false
 	}
 	if this.ForgetNode != that.ForgetNode {
+		return false
+	}
+	if this.OldestRelease != that.OldestRelease {
 		return false
 	}
 	if equal, ok := interface{}(this.SetImage).(interface{ EqualVT(*api.Image) bool }); ok {
@@ -3002,6 +3006,13 @@ func (m *Reconfigured) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.OldestRelease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestRelease))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.ForgetNode) > 0 {
 		i -= len(m.ForgetNode)
 		copy(dAtA[i:], m.ForgetNode)
@@ -4159,6 +4170,9 @@ func (m *Reconfigured) SizeVT() (n int) {
 	l = len(m.ForgetNode)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OldestRelease != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestRelease))
 	}
 	if m.SetImage != nil {
 		if size, ok := interface{}(m.SetImage).(interface {
@@ -7144,6 +7158,25 @@ func (m *Reconfigured) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForgetNode = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRelease", wireType)
+			}
+			m.OldestRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetImage", wireType)
@@ -11462,6 +11495,25 @@ func (m *Reconfigured) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ForgetNode = stringValue
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRelease", wireType)
+			}
+			m.OldestRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetImage", wireType)

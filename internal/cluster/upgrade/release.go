@@ -1,0 +1,18 @@
+package upgrade
+
+import "github.com/branchyard/branchyard/internal/workspace/pb"
+
+// Releases are numbered by what follows "0.". Nodes of This one serve beside those of the Last, and of no other.
+const This, Last = 5, 4
+
+// ReleaseOf returns the release with which a node registered. All before the last count as one.
+func ReleaseOf(node *pb.Node) uint32 {
+	if !node.GetKnowsTrust() {
+		return Last - 1
+	}
+	return max(node.Release, Last)
+}
+
+// Complete reports whether every node, even one that is down, has this release. From then on no node talks to an older
+// one, and no older program opens a node's folder. So a caller that has seen it once can rely on it.
+func Complete(config *pb.Config) bool { return config.GetTrust().GetOldestRelease() >= This }
