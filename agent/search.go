@@ -62,6 +62,8 @@ type Query struct {
 	Unnumbered bool
 	// Offsets reports where each line starts and each file's size, and Times reports when each file was changed.
 	Offsets, Times bool
+	// Versions reports, as each file's count, the version that last changed it.
+	Versions bool
 	// Portable leaves a file undecided if grep, git and rg may disagree about it, with each other or with package regexp.
 	// Spans extends that to which part of a line matches.
 	Portable, Spans bool
@@ -110,6 +112,7 @@ func (q *Query) table() []queryField {
 		{"links", &q.Links}, {"dirs", &q.Dirs}, {"binary", &q.Binary}, {"decode", &q.Decode},
 		{"files", &q.Files}, {"counts", &q.Counts}, {"all", &q.All}, {"before", &q.Before}, {"after", &q.After}, {"max_count", &q.MaxCount},
 		{"unnumbered", &q.Unnumbered}, {"offsets", &q.Offsets}, {"times", &q.Times}, {"portable", &q.Portable}, {"spans", &q.Spans},
+		{"versions", &q.Versions},
 	}
 }
 

@@ -59,6 +59,14 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		{"git fast-export --no-data HEAD", "d/f"},
 		{"git branch other; git reflog --raw other", "d/f"},
 		{"echo :0:z/f | git cat-file --batch-check | grep blob", "z/f"},
+		{"git diff --name-only v1 -- still", "still/f"},
+		{"git diff --name-only HEAD~1 still", "still/new"},
+		{"git diff-tree -r --name-only 0000001..HEAD", ".gitignore"},
+		{"git diff --name-only v1:far HEAD:far", "far/x/y/f"},
+		{"git ls-tree HEAD far/", "far/x/y/f"},
+		{"git rev-parse 'HEAD^{tree}'", "far/x/y/f"},
+		{"git show 0000001~1", "a/b/f"},
+		{"git diff --raw v1 0000001~1", "a/b/f"},
 		{"echo 'HEAD^{/:*}:z/absent' | git cat-file --batch-check", "z/absent"},
 	} {
 		if c.lookAndRefresh(look[0], "echo 2 >> "+look[1]) == "" {
@@ -66,7 +74,7 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		}
 	}
 	const looks = "echo 1 >> top; git add top; git status; git diff HEAD; git log --stat -S line; git show; git ls-tree HEAD z/\n" +
-		"git diff --raw v1 HEAD -- z; git rev-parse HEAD:d; echo HEAD:z/f | git cat-file --batch"
+		"git diff --raw v1 HEAD -- z; git rev-parse HEAD:z; git diff --stat v1 0000001 -- far; git diff origin/main; echo HEAD:z/f | git cat-file --batch"
 	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/b/f d/f far/x/y/f d/newest"); got != "" {
 		t.Errorf("commands that show none of these files depend on:\n%s", got)
 	}
@@ -146,18 +154,19 @@ func TestACheckDoesNotPassOnACloneThatFailed(t *testing.T) {
 }
 
 // The reader holds git up within the first file, until the second has changed.
-func TestALongDiffGoesOnWhenAFileChangesUnderIt(t *testing.T) {
+func TestLongOutputOfGitGoesOnWhenAFileChangesUnderIt(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("first", "1\n")
 	c.sh("seq 200000 > a; echo old > z")
+	const show = "git grep --threads=1 -h . HEAD" // a comparison with the past would have read z already
 	const reader = "{ dd bs=1000 count=300 iflag=fullblock > /tmp/diff; " + awaitRival +
 		"\nbranchyard message receive go --wait 5m </dev/null; cat >> /tmp/diff; }"
-	const script = "branchyard refresh; git diff 0000001 HEAD | " + reader + "; git diff 0000001 HEAD | cmp - /tmp/diff"
+	const script = "branchyard refresh; " + show + " | " + reader + "; " + show + " | cmp - /tmp/diff"
 	receipt := c.race("long", script+"; tail -n1 /tmp/diff > seen", "echo new > z; branchyard message send go now")
 	if receipt.Outcome != api.Committed || receipt.Attempts != 1 {
 		t.Fatalf("got %v\n%s", receipt, c.ok("logs", "long"))
 	}
-	c.prints("+new\n", "cat", "seen")
+	c.prints("new\n", "cat", "seen")
 }
 
 // askCatFileLate has one cat-file answer a question from before a rival's commit, and one from after it.

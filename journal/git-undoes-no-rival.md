@@ -31,6 +31,8 @@ A checkout depends on the files that differ on its way, which for a range or a m
 
 Reading what differs between a stash and each of its parents read the whole workspace, since the third has only untracked files. `TestGitDependsOnlyOnWhatARunChanges` caught that.
 
+Moving the index deleted an entry from a map and put it back while ranging over it, so a staged file was now and then merged twice. `TestGitKeepsBothSidesOverARefresh` caught that.
+
 `TestRandomGitCommandsUndoNoRival` fails on 0.4 at its fourth seed. Use `-git-sequences N` after any change here.
 
 ## What is left

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -29,6 +30,8 @@ type Repository interface {
 	NoteForeignLookup(path string) error
 	// NoteIndexRead comes before any program is given the bytes of gitcall.FullIndex.
 	NoteIndexRead() error
+	// PendingMode returns the mode of a file in a check's own commit, or 0. It is called with the lock held.
+	PendingMode(path string) uint32
 }
 
 // SetRepository must come before the branch is mounted.
@@ -120,6 +123,9 @@ func (f FS) missingToGit(err error) error {
 func (f FS) permissionsAt(place *entry, asked uint32) uint32 {
 	const known = agent.ModeType | 0o100
 	committed := place.base.GetMode()
+	if repository := f.Branch.repository; repository != nil {
+		committed = cmp.Or(repository.PendingMode(place.path), committed)
+	}
 	if committed&known == (agent.ModeFile|asked)&known && committed&0o777 != asked && f.calledByGit() {
 		return committed & 0o777
 	}

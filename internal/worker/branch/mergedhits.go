@@ -46,7 +46,7 @@ func (b *Branch) differsOnceMerged(s *recordedSearch) (string, error) {
 // tryMerged returns the hit in the committed file at the search's version, and whether merging that in leaves the branch's own hit as it is.
 func (b *Branch) tryMerged(s *recordedSearch, e *entry) (committed agent.Hit, same bool, err error) {
 	found, err := b.options.Searches.Lookup(b.ctx, s.Version, []string{e.path})
-	if err != nil || found[0].Kind != pb.Entry_FILE || found[0].BaseVersion != e.base.BaseVersion || s.Times ||
+	if err != nil || found[0].Kind != pb.Entry_FILE || found[0].BaseVersion != e.base.BaseVersion || s.Times || s.Versions ||
 		!b.space.fitsDraft(e.file.size()+int64(e.base.Size+found[0].Size)) {
 		return committed, false, err
 	}

@@ -220,6 +220,9 @@ func (s *Search) Try(path string, entry *pb.Entry, largest uint64, read func(len
 			return agent.Hit{}, nil
 		}
 	}
+	if s.Versions && hit.Kind != agent.HitDirectory {
+		hit.Count = int64(entry.Version)
+	}
 	if s.Times {
 		hit.MtimeNs = entry.MtimeNs
 	}

@@ -67,6 +67,8 @@ type Request struct {
 	Asked bool
 	// Paths are those that the command's words may name.
 	Paths []string
+	// Globs are those of its pathspecs that have wildcards, and must match some file.
+	Globs []string
 	// Subtrees are the directories of which it needs every file. ListsNames says that their names are a read.
 	Subtrees   []string
 	ListsNames bool
@@ -85,6 +87,8 @@ type Request struct {
 	// and the id of the whole. Visits says that the branch stays where it is, for the agent to return to.
 	Targets []string
 	Visits  bool
+	// Compared are the paths at which it compares its Targets instead, with each other or if there is one with the present.
+	Compared []string
 	// OnlyPaths says that it writes no file outside Paths.
 	OnlyPaths bool
 	// ReadsPaths says that the files among Paths are reads. FollowsFiles says that it lists commits.
@@ -97,6 +101,8 @@ type Request struct {
 	Shape string
 	// AssumeUnchanged gives that flag to the index's clean entries.
 	AssumeUnchanged bool
+	// NoSubmodules leaves those out of the index, so that none is cloned into the workspace.
+	NoSubmodules bool
 	// Index is the one to start from, if it is not the repository's. Omitted are the directories that it leaves out.
 	Index   []byte
 	Omitted []string
@@ -125,7 +131,8 @@ type Reply struct {
 	Shape   string
 	Index   []byte
 	Omitted []string
-	// Of the index's files, Clean have not changed, Staged have and are as it says, and Dirty are for git to compare.
+	// Of the index's files, Clean have not changed, and Dirty are for git to compare. Staged are as it says,
+	// and have changed or may be written.
 	Clean, Staged, Dirty []string
 	// Untracked are the other files that may land. Ignored are scratch, and a directory among them ends in a slash.
 	Untracked, Ignored []string
@@ -141,7 +148,7 @@ func (r *Request) fields() []any {
 		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Targets, &r.ReadsPaths, &r.ChecksOut, &r.Parents,
 		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
 		&r.FollowsFiles, &r.Trunk, &r.Token, &r.Listed, &r.ShowsIDs, &r.ShowsContent, &r.ShowsTrees, &r.Printed,
-		&r.Visits, &r.OnlyPaths, &r.Asked,
+		&r.Visits, &r.OnlyPaths, &r.Asked, &r.Globs, &r.Compared, &r.NoSubmodules,
 	}
 }
 

@@ -107,7 +107,7 @@ func appendEntry(index []byte, entry Entry, assumeUnchanged bool) []byte {
 		extended = flagSkipWorktree
 	case entry.IntentToAdd:
 		extended = flagIntentToAdd
-	case entry.Clean && assumeUnchanged:
+	case entry.Clean && (assumeUnchanged || entry.Mode == ModeSubmodule): // which has no directory in the workspace
 		flags |= flagAssumeUnchanged
 	}
 	start := len(index)

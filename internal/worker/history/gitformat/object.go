@@ -43,6 +43,7 @@ const (
 	ModeFile       = 0o100644
 	ModeExecutable = 0o100755
 	ModeLink       = 0o120000
+	ModeSubmodule  = 0o160000
 )
 
 // ErrMalformed marks bytes that git would not have written.
@@ -66,10 +67,16 @@ func header(kind string, size int64) []byte { return fmt.Appendf(nil, "%s %d\x00
 
 // Hash returns the id that git gives an object.
 func Hash(kind string, content []byte) ID {
+	id, _ := HashFrom(kind, int64(len(content)), bytes.NewReader(content)) // only reading can fail
+	return id
+}
+
+// HashFrom is Hash for content that is too large to hold.
+func HashFrom(kind string, size int64, content io.Reader) (ID, error) {
 	hash := sha1.New()
-	hash.Write(header(kind, int64(len(content))))
-	hash.Write(content)
-	return ID(hash.Sum(nil))
+	hash.Write(header(kind, size))
+	_, err := io.Copy(hash, content)
+	return ID(hash.Sum(nil)), err
 }
 
 func inflate(compressed io.Reader, limit int64) ([]byte, error) {

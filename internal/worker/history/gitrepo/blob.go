@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"slices"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// hashedSize is the size of the largest file that has its true id. A larger one is not fetched just to name it.
+	// hashedSize is the size of the largest file that is read whole.
 	hashedSize = 8 << 20
 	// lookupBatch is how many small files are fetched in one call.
 	lookupBatch = 256
@@ -75,7 +76,7 @@ func (r *Repository) addBlobs(tree gitformat.Tree, blobs []*blob) error {
 	var unknown []*blob
 	for _, b := range blobs {
 		switch cached, found := r.Cache.get(b.cacheKey()); {
-		case b.size > hashedSize:
+		case b.size > hashedSize && r.oldLayout:
 			b.id = madeUpID("blob", b.written, b.path)
 		case found:
 			b.id = gitformat.ID(cached)
@@ -128,10 +129,9 @@ func (r *Repository) hashStored(blobs []*blob) error {
 	return hashes.Wait()
 }
 
-func (b *blob) hash(stored *pb.Entry) error {
-	content := make([]byte, b.size)
-	_, err := b.read(stored, content, 0)
-	b.id = gitformat.Hash(gitformat.KindBlob, content)
+func (b *blob) hash(stored *pb.Entry) (err error) {
+	content := bufio.NewReaderSize(io.NewSectionReader(&fetched{b, stored}, 0, b.size), int(min(b.size, hashedSize)))
+	b.id, err = gitformat.HashFrom(gitformat.KindBlob, b.size, content)
 	return err
 }
 
@@ -141,7 +141,7 @@ func (b *blob) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, fmt.Errorf("%q: %w", b.path, syscall.EACCES)
 	}
 	if b.pending {
-		return b.read(nil, p, offset)
+		return (&fetched{blob: b}).ReadAt(p, offset)
 	}
 	last := b.r.objects.lastFetched.Load()
 	if last == nil || last.blob != b {
@@ -152,7 +152,7 @@ func (b *blob) ReadAt(p []byte, offset int64) (int, error) {
 		last = &fetched{b, entries[0]}
 		b.r.objects.lastFetched.Store(last)
 	}
-	return b.read(last.entry, p, offset)
+	return last.ReadAt(p, offset)
 }
 
 // fetched is a blob with what the stores say of it.
@@ -161,7 +161,9 @@ type fetched struct {
 	entry *pb.Entry
 }
 
-func (b *blob) read(stored *pb.Entry, p []byte, offset int64) (int, error) {
+// ReadAt reads a part that lies within the file.
+func (f *fetched) ReadAt(p []byte, offset int64) (int, error) {
+	b, stored := f.blob, f.entry
 	switch {
 	case len(p) == 0:
 		return 0, nil

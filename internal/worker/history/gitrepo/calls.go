@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
@@ -47,6 +49,8 @@ type call struct {
 	reply *gitcall.Reply
 	// written has the files that preparing the repository changes.
 	written files
+	// differing has the files of the working tree that the command may write.
+	differing map[string]bool
 }
 
 // changedFiles lists the files that differ from the tip's, without scratch.
@@ -103,15 +107,20 @@ func (c *call) open() error {
 	return nil
 }
 
-// prepare moves the repository if the command would write a file that is newer in the branch. Its words may then name
+// prepare moves the repository if the command would use a file that is newer in the branch. Its words may then name
 // other commits, so it must start again.
 func (c *call) prepare() error {
 	err := c.makeReady()
-	if !errors.Is(err, errBehind) || c.Nested {
+	if !errors.Is(err, syscall.EAGAIN) || !c.mayMove() {
 		return err
 	}
 	c.reply.Outdated = true
 	return c.catchUp(nil, true)
+}
+
+// mayMove reports whether the repository is behind the branch, and need not stay there.
+func (c *call) mayMove() bool {
+	return c.Checkout == nil && !c.Nested && c.Branch.Version() != c.current.Load().trunk.head
 }
 
 func (c *call) makeReady() (err error) {
@@ -119,7 +128,11 @@ func (c *call) makeReady() (err error) {
 	if head := c.head(); !c.visited[head] {
 		c.visited[head], err = true, c.take(pathBytes/4)
 	}
-	if err := errors.Join(err, c.checkTargets(current)); err != nil {
+	judge := c.checkTargets
+	if len(c.Compared) > 0 {
+		judge = c.readCompared
+	}
+	if err := errors.Join(err, judge(current)); err != nil {
 		return err
 	}
 	if err := c.readNamedTrees(); err != nil {
@@ -194,6 +207,9 @@ func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error
 	if c.reply.Ignored, err = c.Branch.IgnoredNames(); err != nil {
 		return nil, err
 	}
+	if !c.Rules().CanRead("") {
+		c.written[scratchPath] = ignorePatterns(c.reply.Ignored)
+	}
 	c.reply.Dirs = c.Branch.DirsWithoutOwnFiles(c.reply.Ignored)
 	for _, path := range slices.Concat(changed, c.reply.Ignored) {
 		widened.cone.add(keys.Parent(strings.TrimSuffix(path, "/")))
@@ -207,7 +223,12 @@ func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error
 	if c.reply.Untracked, err = c.untracked(t, changes, changed); err != nil {
 		return nil, err
 	}
-	if err := c.widen(widened, named); err != nil {
+	for _, glob := range c.Globs {
+		if !slices.ContainsFunc(changed, func(file string) bool { return matchesGlob(glob, file) || access.Within(file, glob) }) {
+			err = cmp.Or(err, t.addMatch(widened.cone, glob))
+		}
+	}
+	if err := cmp.Or(err, c.widen(widened, named)); err != nil {
 		return nil, err
 	}
 	if len(widened.cone) > len(current.cone) {
@@ -271,6 +292,7 @@ func (c *call) widen(s *state, named []gitformat.ID) error {
 		}
 	}
 	if c.ChecksOut {
+		c.differing = w.differing
 		if err := c.readWritten(w, named); err != nil {
 			return err
 		}
@@ -309,20 +331,26 @@ func (c *call) describeIndex(s *state, changes staged, changed []string) error {
 	if err != nil {
 		return err
 	}
+	if c.ChecksOut && !slices.ContainsFunc(entries, gitformat.Entry.IsTree) {
+		c.Shape = gitcall.Partial // git would try to make it sparse after each step, and forget which files are clean
+	}
 	var kept []gitformat.Entry
 	for _, entry := range entries {
 		if entry.IsTree() && c.Shape == gitcall.Partial {
 			c.reply.Omitted = append(c.reply.Omitted, strings.TrimSuffix(entry.Path, "/"))
 			continue
 		}
+		if entry.Mode == gitformat.ModeSubmodule && entry.Clean && c.NoSubmodules {
+			continue
+		}
 		_, isChanged := slices.BinarySearch(changed, entry.Path)
-		if isChanged {
-			entry.Clean = !entry.Clean && c.matchesFile(entry)
+		if isChanged { // stash, for one, compares such a file first, and then needs its times
+			entry.Clean = !entry.Clean && (!c.ChecksOut || !c.Parents) && c.matchesFile(entry)
 		}
 		switch {
 		case !entry.Clean:
 			c.reply.Dirty = append(c.reply.Dirty, entry.Path)
-		case isChanged:
+		case isChanged || c.differing[entry.Path]:
 			c.reply.Staged = append(c.reply.Staged, entry.Path)
 		default:
 			c.reply.Clean = append(c.reply.Clean, entry.Path)

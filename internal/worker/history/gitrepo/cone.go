@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -79,6 +80,32 @@ func (t *trunk) addNamed(to cone, path string) error {
 	names := slices.Sorted(maps.Keys(tree))
 	firstFile := slices.IndexFunc(names, func(name string) bool { return !tree[name].IsTree() })
 	return t.addNamed(to, keys.Child(path, names[max(0, firstFile)]))
+}
+
+// matchesGlob matches as a pathspec does, whose wildcards take slashes too.
+func matchesGlob(glob, file string) bool {
+	flat := strings.NewReplacer("/", "\x00", "[!", "[^")
+	matches, _ := filepath.Match(flat.Replace(glob), flat.Replace(file)) // git takes a malformed one as a name
+	return matches || glob == file
+}
+
+// addMatch adds the directory of the shallowest file that a wildcard matches.
+func (t *trunk) addMatch(to cone, glob string) error {
+	top := keys.Parent(glob[:strings.IndexAny(glob+"*", `*?[\`)] + "_")
+	for next := []string{top}; len(next) > 0; next = next[1:] {
+		tree, err := t.tree(next[0])
+		if err != nil {
+			return err
+		}
+		for name, node := range tree {
+			if path := keys.Child(next[0], name); matchesGlob(glob, path) && (!node.IsTree() || path == glob) {
+				return t.addNamed(to, path)
+			} else if node.IsTree() {
+				next = append(next, path)
+			}
+		}
+	}
+	return nil
 }
 
 // maxSteps bounds a walk of objects, which an agent may have made to have no end.

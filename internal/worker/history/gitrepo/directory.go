@@ -142,7 +142,7 @@ func (d *directory) load() (gitformat.Tree, error) {
 			blobs = append(blobs, t.r.storedBlob(path, version, entry))
 		}
 	}
-	return tree, t.r.addBlobs(tree, blobs)
+	return tree, errors.Join(t.r.addBlobs(tree, blobs), d.addSubmodules(tree, version))
 }
 
 // addChild adds a directory to a tree, unless it has nothing to show.

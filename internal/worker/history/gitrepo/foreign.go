@@ -155,7 +155,7 @@ func (w *foreignWalk) openTree(id gitformat.ID, isOwn bool) error {
 // showTree records a tree as one directory, and places the trees that it names.
 func (w *foreignWalk) showTree(id gitformat.ID, dir string) error {
 	if !w.recorded[dir] {
-		if _, err := w.dependOnDirectory(dir); err != nil {
+		if err := w.dependOnDirectory(dir); err != nil {
 			return err
 		}
 		w.recorded[dir] = true

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
 // checkBranch is the one that a check is on. On main, `git diff main...HEAD` would be empty.
@@ -43,6 +44,23 @@ const defaults = `[user]
 	path = /etc/gitconfig
 `
 
+// A tenant with read prefixes may be unable to read the .gitignore files that make its scratch, so git is told the names.
+const (
+	scratchPath      = gitcall.OwnDir + "/scratch"
+	confinedDefaults = "[core]\n\texcludesFile = " + confine.Workspace + "/" + scratchPath + "\n"
+)
+
+func ignorePatterns(names []string) (patterns []byte) {
+	spaces := strings.NewReplacer(" ", `\ `, "\n", "?")
+	for _, name := range names {
+		patterns = fmt.Appendf(patterns, "/%s\n", spaces.Replace(patternEscaper.Replace(name)))
+	}
+	return patterns
+}
+
+// The working tree has each file as git stores it, so git must convert none. These outrank any .gitattributes.
+const attributes = "* -text -ident !filter !working-tree-encoding\n"
+
 // initialize writes the files of a fresh clone.
 func (r *Repository) initialize() (*state, error) {
 	head := r.Pending.Version - 1
@@ -66,7 +84,7 @@ func (r *Repository) initialize() (*state, error) {
 		".git/packed-refs":              trunk.imported.tags(),
 		".git/refs/heads/main":          line(trunk.landed().id),
 		".git/refs/remotes/origin/HEAD": []byte("ref: refs/remotes/origin/main\n"),
-		gitcall.Defaults:                []byte(defaults),
+		".git/info/attributes":          []byte(attributes),
 		readyPath:                       nil,
 		patternsPath:                    fresh.cone.patterns(),
 	})
@@ -81,7 +99,10 @@ func (r *Repository) initialize() (*state, error) {
 
 // describe returns the files that change with the trunk.
 func (r *Repository) describe(s *state) (files, error) {
-	all := files{trunkRef: line(s.trunk.landed().id)}
+	all := files{trunkRef: line(s.trunk.landed().id), gitcall.Defaults: []byte(defaults)}
+	if !r.Rules().CanRead("") {
+		all[gitcall.Defaults] = []byte(defaults + confinedDefaults)
+	}
 	if shallow := s.trunk.imported.Shallow; len(shallow) > 0 {
 		all[".git/shallow"] = []byte(strings.Join(shallow, "\n") + "\n")
 	}

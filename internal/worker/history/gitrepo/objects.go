@@ -36,9 +36,10 @@ type table struct {
 }
 
 // An object may have several sources, since equal files, and equal imported directories, have one id.
-// A source is a commitContent, a *directory or a *blob. An object of an imported history needs none.
+// A source is a commitContent, a *directory or a *blob. An object of an imported history has places instead.
 type object struct {
 	sources []any
+	places  []place
 	// served says that it has been read under gitcall.Files. The kernel may then answer for it unseen.
 	served bool
 }
@@ -140,6 +141,11 @@ func (r *Repository) serve(id gitformat.ID) error {
 	before := r.objects.update(id, func(o *object) { o.served = true })
 	for _, source := range slices.Backward(before.sources) {
 		if err := r.noteServed(source); err != nil {
+			return err
+		}
+	}
+	for _, at := range before.places {
+		if err := r.notePlace(id, at); err != nil {
 			return err
 		}
 	}

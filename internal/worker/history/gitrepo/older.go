@@ -35,6 +35,7 @@ func (c *call) graftOlder(t *trunk) error {
 	older := c.emptyTrunk(0, ends[len(ends)-1].Commit.Version, t.imported)
 	older.name = name
 	older.findImports(ends)
+	older.hasSubmodules = t.hasSubmodules
 	var last uint64
 	for _, end := range ends {
 		if version := end.Commit.Version; version > last+1 {

@@ -42,20 +42,20 @@ func (r *Repository) dependOn(paths ...string) error {
 	return err
 }
 
-// dependOnDirectory is dependOn for a directory's names and for each of its files. It returns the directories in it.
-func (r *Repository) dependOnDirectory(dir string) (subdirs []string, err error) {
+// dependOnDirectory is dependOn for a directory's names and for each of its files.
+func (r *Repository) dependOnDirectory(dir string) error {
 	rules := r.Rules()
 	if !rules.CanSee(dir) {
-		return nil, nil
+		return nil
 	}
 	listed, err := r.asGit().List(dir)
 	if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR) {
-		return nil, err
+		return err
 	}
 	shown := r.shownVersion.Load()
 	kinds, err := r.kindsAt(shown, dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, entry := range listed {
 		if path := keys.Child(dir, entry.Name); r.Checkout != nil && r.Checkout.Side(path).Mode != 0 {
@@ -64,32 +64,21 @@ func (r *Repository) dependOnDirectory(dir string) (subdirs []string, err error)
 	}
 	var files []string
 	for _, path := range slices.Sorted(maps.Keys(kinds)) {
-		if kinds[path] == pb.Entry_DIRECTORY {
-			subdirs = append(subdirs, path)
-		} else if rules.CanRead(path) {
+		if kinds[path] != pb.Entry_DIRECTORY && rules.CanRead(path) {
 			files = append(files, path)
 		}
 	}
 	changedNames, err := r.namesChangedSinceShown(ownNames(dir))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for batch := range slices.Chunk(append(files, changedNames...), lookupBatch) {
 		r.fs.Prefetch(slices.Clone(batch))
 		if err := r.dependOn(batch...); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return subdirs, nil
-}
-
-// dependOnSubtree does the same for a directory and all under it.
-func (r *Repository) dependOnSubtree(top string) error {
-	subdirs, err := r.dependOnDirectory(top)
-	for i := 0; err == nil && i < len(subdirs); i++ {
-		err = r.dependOnSubtree(subdirs[i])
-	}
-	return err
+	return nil
 }
 
 // serveCopies serves every object that git has written in this run. Git prefers its own copy of one, and so would show
@@ -131,15 +120,17 @@ func ownNames(dir string) agent.Query { return agent.Query{Path: dir, MaxDepth: 
 // returns those files.
 func (c *call) readNames(queries []agent.Query) (found bool, files []string, err error) {
 	for _, query := range queries {
-		query.Hidden, query.NoIgnore, query.Links = true, true, true
-		hits, err := c.Branch.SearchNames(query)
-		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EACCES) {
-			continue
+		hits, exists, err := c.searchNames(query)
+		isSubdir := func(hit agent.Hit) bool { return hit.Kind == agent.HitDirectory && hit.Path != query.Path }
+		if c.ShowsIDs && slices.ContainsFunc(hits, isSubdir) {
+			var newer []string
+			newer, err = c.searchVersions(query.Path)
+			files = append(files, newer...)
 		}
 		if err != nil {
 			return false, nil, err
 		}
-		found = true
+		found = found || exists
 		for _, hit := range hits {
 			if c.ShowsIDs && hit.Kind != agent.HitDirectory {
 				files = append(files, hit.Path)
@@ -147,6 +138,16 @@ func (c *call) readNames(queries []agent.Query) (found bool, files []string, err
 		}
 	}
 	return found, files, nil
+}
+
+// searchNames finds every name under a path, if the tenant has a directory there.
+func (r *Repository) searchNames(query agent.Query) (hits []agent.Hit, found bool, err error) {
+	query.Hidden, query.NoIgnore, query.Links = true, true, true
+	hits, err = r.Branch.SearchNames(query)
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EACCES) {
+		return nil, false, nil
+	}
+	return hits, err == nil, err
 }
 
 // readFiles records reads that count toward the quota.

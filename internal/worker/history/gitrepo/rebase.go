@@ -195,15 +195,15 @@ func (b *rebase) moveIndex(c cone) error {
 		if before == after {
 			continue
 		}
-		delete(changes, path)
-		if len(entries) != 1 || entries[0].Stage != 0 {
-			continue
+		merged := after
+		if len(entries) == 1 && entries[0].Stage == 0 {
+			if merged, err = b.moveNode(path, before, entries[0].Node, after); err != nil {
+				return err
+			}
+			entries[0].Node = merged
 		}
-		if entries[0].Node, err = b.moveNode(path, before, entries[0].Node, after); err != nil {
-			return err
-		}
-		if entries[0].Node != after {
-			changes[path] = entries
+		if merged == after {
+			delete(changes, path)
 		}
 	}
 	b.written[gitcall.Index], err = b.to.sparseIndex(changes, c)

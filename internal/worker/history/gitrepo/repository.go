@@ -59,6 +59,9 @@ type Repository struct {
 	// shownVersion is the trunk's head, or the one that it is moving to.
 	shownVersion atomic.Uint64
 
+	// oldLayout is set if it comes from a snapshot of release 0.4, whose trees have no submodules, and made-up ids for large files.
+	oldLayout bool
+
 	// calling is held by a call on the socket, and guards the rest.
 	calling   sync.Mutex
 	watched   watchedFiles

@@ -23,7 +23,9 @@ func (r *Repository) Save(save func(*pb.SavedRepository) error) error {
 	}
 	t := current.trunk
 	saved := &pb.SavedRepository{Base: t.base, Head: t.head, Cone: slices.Sorted(maps.Keys(current.cone))}
-	saved.View, saved.Name = t.view, t.name
+	if saved.Name = t.name; !r.oldLayout {
+		saved.View = t.view
+	}
 	for id, version := range current.superseded {
 		saved.Superseded, saved.SupersededAt = append(saved.Superseded, id[:]), append(saved.SupersededAt, version)
 	}
@@ -77,7 +79,10 @@ func (r *Repository) restoreTrunk(saved *pb.SavedRepository) (*trunk, error) {
 	}
 	t := r.emptyTrunk(saved.Base, saved.Head, imported)
 	if t.name, t.view = saved.Name, saved.View; len(t.view) == 0 {
-		t.view = distinct(saved.Readable)
+		t.view, r.oldLayout = distinct(saved.Readable), true
+	}
+	if err := t.findSubmodules(); err != nil {
+		return nil, err
 	}
 	defer t.built.Store(true)
 	for _, c := range saved.Commits {

@@ -84,7 +84,7 @@ func (r *Repository) List(dir string) ([]branch.Entry, error) {
 func (r *Repository) ReadAt(path string, p []byte, offset int64) (int, error) {
 	file, err := r.open(path)
 	if object, isLoose := file.(*opened); isLoose {
-		err = r.noteRead(object.id, access.Within(path, gitcall.Files))
+		err = r.noteRead(object.id, object.Kind(), access.Within(path, gitcall.Files))
 	}
 	if err != nil {
 		return 0, err
@@ -93,7 +93,7 @@ func (r *Repository) ReadAt(path string, p []byte, offset int64) (int, error) {
 }
 
 // noteRead records what reading an object is a read of. A check's own commit is never history.
-func (r *Repository) noteRead(id gitformat.ID, recorded bool) error {
+func (r *Repository) noteRead(id gitformat.ID, kind string, recorded bool) error {
 	switch source := r.objects.source(id).(type) {
 	case *blob:
 		recorded = recorded || source.pending
@@ -105,7 +105,18 @@ func (r *Repository) noteRead(id gitformat.ID, recorded bool) error {
 	if !recorded {
 		return nil
 	}
+	if kind == gitformat.KindCommit {
+		return r.placeRoot(id)
+	}
 	return r.serve(id)
+}
+
+// PendingMode implements branch.Repository.
+func (r *Repository) PendingMode(path string) uint32 {
+	if r.Checkout == nil {
+		return 0
+	}
+	return r.Checkout.Side(path).Mode
 }
 
 func (r *Repository) open(path string) (servedFile, error) {

@@ -48,10 +48,13 @@ func (t *table) blobsStarting(digits string) (ids []gitformat.ID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for id, object := range t.byFirst[start[0]] {
-		if !slices.Equal(id[:len(start)], start) || len(object.sources) == 0 {
+		if !slices.Equal(id[:len(start)], start) {
 			continue
 		}
-		_, isBlob := object.sources[0].(*blob)
+		isBlob := len(object.places) > 0 && !object.places[0].isTree
+		if len(object.sources) > 0 {
+			_, isBlob = object.sources[0].(*blob)
+		}
 		if isBlob && strings.HasPrefix(id.String(), digits) {
 			ids = append(ids, id)
 		}

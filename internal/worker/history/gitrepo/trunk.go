@@ -39,7 +39,8 @@ type trunk struct {
 	// name is part of the ids of its trees. It is set for the older commits of some files, and once the view has changed.
 	name string
 	// view has the prefixes that its trees show.
-	view []string
+	view          []string
+	hasSubmodules bool
 	// built says that it has all its commits.
 	built atomic.Bool
 	// unixNs is when the newest landed.
@@ -134,6 +135,9 @@ func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error)
 		if t.name = earlier.name; !slices.Equal(t.view, earlier.view) {
 			t.name = madeUpID("view", earlier.name, t.view).String()
 		}
+	}
+	if err := t.findSubmodules(); err != nil {
+		return nil, err
 	}
 	defer t.built.Store(true)
 	t.findImports(ends)

@@ -61,13 +61,26 @@ func (c *call) reached(w *widening) []string {
 	})
 }
 
+// A target is one of gitcall.Request.Targets.
+type target struct {
+	name       string
+	start, end gitformat.ID
+}
+
+func (c *call) targets() (targets []target) {
+	const fields = 3
+	for words := range slices.Chunk(c.Targets[:len(c.Targets)/fields*fields], fields) {
+		start, _ := gitformat.ParseID(words[1])
+		end, _ := gitformat.ParseID(words[2])
+		targets = append(targets, target{words[0], start, end})
+	}
+	return targets
+}
+
 // checkTargets refuses a command whose words have come to mean more than the agent knows.
 func (c *call) checkTargets(current *state) error {
-	const fields = 3
-	for target := range slices.Chunk(c.Targets[:len(c.Targets)/fields*fields], fields) {
-		start, _ := gitformat.ParseID(target[1])
-		end, _ := gitformat.ParseID(target[2])
-		if err := c.checkTarget(current, target[0], start, end); err != nil {
+	for _, target := range c.targets() {
+		if err := c.checkTarget(current, target.name, target.start, target.end); err != nil {
 			return err
 		}
 	}

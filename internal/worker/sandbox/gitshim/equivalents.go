@@ -30,6 +30,10 @@ func (c *command) words() []string {
 	switch {
 	case c.name == "rev-list" && all >= 0: // as fetch runs it, it would walk the trees that replace others
 		return slices.Concat([]string{c.name}, c.args[:all], []string{"--exclude=refs/replace/*"}, c.args[all:])
+	case c.name == "add" && slices.Contains(c.args, "--renormalize"): // it would read each file, to convert none
+		args := slices.Clone(c.args)
+		args[slices.Index(args, "--renormalize")] = "--update"
+		return append([]string{c.name}, args...)
 	case c.name == "ls-files" && c.shape == gitcall.Sparse:
 		return append([]string{c.name, "--sparse"}, c.args...)
 	case c.name == "diff-index" && c.shape == gitcall.Sparse && len(operands(c.args)) > 0: // it expands a sparse index

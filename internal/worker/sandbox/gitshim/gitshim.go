@@ -5,6 +5,7 @@
 package gitshim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -22,8 +23,8 @@ import (
 )
 
 const (
-	exitFatal = 128 // as git's
-	gitDir    = confine.Workspace + "/.git"
+	exitFatal, exitUsage = 128, 129 // as git's
+	gitDir               = confine.Workspace + "/.git"
 )
 
 var programs = map[string]func(args []string) error{"git": run, monitorProgram: monitor, remoteProgram: serveRemote}
@@ -84,8 +85,9 @@ func run(args []string) error {
 	nested := forgetCaller()
 	become := func(args ...string) error { return syscall.Exec(git, append([]string{git}, args...), os.Environ()) }
 	c, err := parseCommand(args)
-	if err == nil && c.clonesWorkspace() {
-		return c.clone(git, args)
+	// Cloning fails once a directory has changed since the import. A check must not go on to find nothing wrong in the copy.
+	if _, within := relative(c.dir); err == nil && c.clonesWorkspace() || err != nil && within && traitsOf(c.name, c.args).asks {
+		return c.ask(git, args)
 	}
 	if err != nil || c.needsNoRepository() {
 		return become(args...)
@@ -95,7 +97,7 @@ func run(args []string) error {
 	case otherRepository:
 		return become(args...)
 	case otherWorkTree:
-		c.traits = traits{history: c.history, onlyNamed: c.onlyNamed, revisions: true, ownIndex: true, refusal: c.refusal}
+		c.traits = traits{history: c.history, onlyNamed: c.onlyNamed, revisions: true, ownIndex: true, refusal: c.refusal, asks: c.asks}
 	case workspace:
 		code, answered := searchshim.Git(c.dir, c.options, append([]string{c.name}, c.args...))
 		if answered {
@@ -128,7 +130,7 @@ func parseCommand(args []string) (c *command, err error) {
 	c = &command{repository: os.Getenv("GIT_DIR"), workTree: os.Getenv("GIT_WORK_TREE")}
 	c.dir, err = syscall.Getwd() // os.Getwd would look at the folder, which is a read
 	takesValue := []string{"-C", "-c", "--git-dir", "--work-tree", "--namespace", "--config-env", "--attr-source"}
-	for err == nil && len(args) > 0 && strings.HasPrefix(args[0], "-") {
+	for len(args) > 0 && strings.HasPrefix(args[0], "-") {
 		name, value, _ := strings.Cut(args[0], "=")
 		width := 1
 		if len(args) > 1 && slices.Contains(takesValue, args[0]) {
@@ -136,7 +138,9 @@ func parseCommand(args []string) (c *command, err error) {
 		}
 		switch name {
 		case "-C":
-			c.dir, err = realPath(resolve(c.dir, value))
+			if err == nil {
+				c.dir, err = realPath(resolve(c.dir, value))
+			}
 		case "--git-dir":
 			c.repository = value
 		case "--work-tree":
@@ -154,7 +158,7 @@ func parseCommand(args []string) (c *command, err error) {
 
 func realPath(dir string) (string, error) {
 	resolved, err := filepath.EvalSymlinks(dir)
-	return resolved, errors.Join(err, syscall.Access(dir+"/.", unix.X_OK))
+	return cmp.Or(resolved, dir), errors.Join(err, syscall.Access(dir+"/.", unix.X_OK))
 }
 
 func resolve(dir, path string) string {
@@ -185,15 +189,15 @@ func (c *command) clonesWorkspace() bool {
 	})
 }
 
-// clone fails once a directory has changed since the import. A check must not go on to find nothing wrong in the copy.
-func (c *command) clone(git string, args []string) (err error) {
+// ask runs git with no help, and reports if it gives up.
+func (c *command) ask(git string, args []string) (err error) {
 	if c.worker, err = dial(); err != nil {
 		return err
 	}
 	c.asks = true
-	cloning := process{exec.Command(git, args...)}
-	cloning.Stdin, cloning.Stdout, cloning.Stderr = os.Stdin, os.Stdout, os.Stderr
-	return c.reportFailure(cloning.run())
+	asking := process{exec.Command(git, args...)}
+	asking.Stdin, asking.Stdout, asking.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return c.reportFailure(asking.run())
 }
 
 // A location is what a command works on.

@@ -84,7 +84,7 @@ func (c *command) listedDirs() (dirs []string) {
 			}
 			dirs = append(dirs, c.pathsOf(word)...)
 		}
-	case c.name != "show" && c.name != "cat-file":
+	case c.name != "show" && c.name != "cat-file" && c.name != "rev-parse":
 		return nil
 	}
 	for _, word := range operands(c.args) {

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
@@ -252,8 +254,9 @@ func (s *shadow) survey() (map[string]fs.FileInfo, error) {
 		if err != nil || name == s.root {
 			return err
 		}
-		if found[strings.TrimPrefix(name, s.root+"/")] = info; info.Mode().IsRegular() {
-			return os.Chtimes(name, longAgo, longAgo)
+		if found[strings.TrimPrefix(name, s.root+"/")] = info; !info.IsDir() {
+			then := unix.NsecToTimeval(longAgo.UnixNano())
+			return unix.Lutimes(name, []unix.Timeval{then, then})
 		}
 		return nil
 	})
@@ -282,9 +285,8 @@ func (s *shadow) copyBack(before map[string]fs.FileInfo, prepared *gitcall.Reply
 		}
 	}
 	for _, file := range slices.Sorted(maps.Keys(after)) {
-		was, is := before[file], after[file]
-		isSameLink := was != nil && is.Mode()&fs.ModeSymlink != 0 && os.SameFile(was, is)
-		if is.IsDir() || is.ModTime().Equal(longAgo) || isSameLink {
+		is := after[file]
+		if is.IsDir() || is.ModTime().Equal(longAgo) {
 			continue
 		}
 		err = cmp.Or(err, os.MkdirAll(absolute(path.Dir(file)), 0o755))

@@ -7,7 +7,7 @@ import (
 )
 
 // The worker judges the commits that a command goes to, or takes back, since that may undo other runs' work. Merging or
-// picking one cannot.
+// picking one cannot. It is told of those that a command compares in the same way.
 
 // targetWords returns the words that may name such a commit.
 func (c *command) targetWords() []string {
@@ -19,6 +19,8 @@ func (c *command) targetWords() []string {
 	switch c.name {
 	case "checkout", "switch", "restore", "reset", "read-tree", "revert":
 		return withoutNewBranch(words)
+	case "diff", "diff-index", "diff-tree":
+		return c.comparedWords()
 	case "rebase":
 		return c.rebaseTargets()
 	case "update-ref", "symbolic-ref":
@@ -28,6 +30,53 @@ func (c *command) targetWords() []string {
 		}
 	}
 	return nil
+}
+
+func (c *command) compares() bool {
+	return slices.Contains([]string{"diff", "diff-index", "diff-tree"}, c.name)
+}
+
+// comparedWords returns none for a command that shows what one commit changed.
+func (c *command) comparedWords() (commits []string) {
+	words, _ := beforeDashes(c.args)
+	for _, word := range operands(words) {
+		if strings.Contains(word, "^!") || strings.Contains(word, "^-") {
+			return nil
+		}
+		if commit, _, _ := strings.Cut(word, ":"); commit != "" {
+			word = commit
+		}
+		commits = append(commits, word)
+	}
+	return commits
+}
+
+// comparedPaths returns paths that cover all that the command compares. Its operands that name no commit are pathspecs.
+func (c *command) comparedPaths(ids resolved) (paths []string) {
+	_, dashed := beforeDashes(c.args)
+	sides := 0
+	for _, word := range operands(c.args) {
+		if word != "HEAD" && len(ids.of(revisionsIn(word))) == 0 || slices.Contains(dashed, word) {
+			if path, within := c.pathspec(word); within && (len(dashed) == 0 || slices.Contains(dashed, word)) {
+				paths = append(paths, path)
+			}
+			continue
+		}
+		sides += 1 + strings.Count(word, "..")
+		if _, path, found := strings.Cut(word, ":"); found && word[0] != ':' {
+			paths = append(paths, c.pathInRevision(path))
+		}
+	}
+	takesValue := func(word string) bool {
+		return slices.Contains([]string{"-S", "-G", "-O", "-I", "--diff-filter"}, word)
+	}
+	switch {
+	case c.name == "diff-tree" && sides < 2:
+		return nil
+	case len(paths) == 0 || len(dashed) == 0 && slices.ContainsFunc(c.args, takesValue):
+		return []string{""}
+	}
+	return paths
 }
 
 func withoutNewBranch(words []string) []string {

@@ -64,7 +64,7 @@ var commands = map[string]traits{
 	"diff diff-index":              {shape: gitcall.Sparse, history: true, revisions: true, asks: true},
 	"blame annotate":               {shape: gitcall.Sparse, history: true, onlyNamed: true, asks: true},
 	"diff-files check-attr":        {shape: gitcall.Partial, asks: true},
-	"check-ignore":                 {shape: gitcall.Partial},
+	"check-ignore":                 {shape: gitcall.Partial, asks: true},
 	"submodule submodule--helper":  {shape: gitcall.Partial},
 	"describe":                     {shape: gitcall.Sparse},
 	"write-tree":                   {shape: gitcall.Sparse},
@@ -75,11 +75,12 @@ var commands = map[string]traits{
 	"whatchanged format-patch":     {history: true, asks: true},
 	"show diff-tree range-diff":    {history: true, revisions: true, asks: true},
 	"ls-tree cat-file archive":     {revisions: true, describes: true, asks: true},
-	"commit-tree merge-tree":       {revisions: true},
+	"commit-tree merge-tree":       {revisions: true, asks: true},
 	"rev-parse worktree":           {revisions: true, describes: true, ownIndex: true},
 
-	"branch tag merge-base name-rev show-branch for-each-ref show-ref symbolic-ref update-ref reflog notes": {},
-	"config var remote fetch push ls-remote hash-object mktree stripspace interpret-trailers":               {},
+	"merge-base name-rev show-branch for-each-ref reflog":                                     {asks: true},
+	"branch tag show-ref symbolic-ref update-ref notes":                                       {},
+	"config var remote fetch push ls-remote hash-object mktree stripspace interpret-trailers": {},
 
 	"fsck bundle": {refusal: lacksHashes},
 	"gc repack prune pack-refs commit-graph sparse-checkout": {refusal: keptLoose},
@@ -95,7 +96,7 @@ func listedTraits(name string) (t traits, isListed bool) {
 }
 
 func traitsOf(name string, args []string) traits {
-	t, _ := listedTraits(name)
+	t, isListed := listedTraits(name)
 	switch name {
 	case "log", "rev-list", "shortlog", "cherry":
 		t.onlyNamed = hasOnly(args, logOptions)
@@ -139,11 +140,23 @@ func traitsOf(name string, args []string) traits {
 		} else if readsNames(name, args) { // one may be :PATH
 			t.shape = gitcall.Sparse
 		}
-		t.showsIDs = name == "cat-file" && !hasOption(args, "-e", "-t")
-		// That a commit has no such file is an answer.
-		t.asks = t.asks && !slices.ContainsFunc(operands(args), func(word string) bool { return strings.Contains(word, ":") })
+		namesTree := func(word string) bool { return strings.Contains(word, ":") || strings.HasSuffix(word, "^{tree}") }
+		t.showsIDs = name == "cat-file" && !hasOption(args, "-e", "-t") || name == "rev-parse" && slices.ContainsFunc(args, namesTree)
+		t.asks = !namesOnlyPathsOfRevisions(args) && (name != "rev-parse" || !slices.Contains(args, "--verify"))
+	case "branch", "tag":
+		t.asks = hasOption(args, "--contains", "--no-contains", "--merged", "--no-merged", "--points-at")
 	}
+	t.asks = t.asks || !isListed // an alias may stand for any question
 	return t
+}
+
+// namesOnlyPathsOfRevisions reports whether each operand is REVISION:PATH. That a commit has no such file is an answer.
+func namesOnlyPathsOfRevisions(args []string) bool {
+	words := operands(args)
+	_, pathspecs := beforeDashes(args)
+	return len(words) > 0 && len(pathspecs) == 0 && !slices.ContainsFunc(words, func(word string) bool {
+		return !strings.Contains(word, ":") || strings.IndexAny(word, "!^(/") == 1 && word[0] == ':'
+	})
 }
 
 // isDescribed reports whether the worker is told all that the command shows of the trees that it opens.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -53,13 +54,16 @@ func (c *command) request() *gitcall.Request {
 		ReadsPaths: c.history || c.describes, ChecksOut: c.checksOut, Parents: c.parents,
 		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions || readsNames(c.name, c.args),
 		Listed: c.listedDirs(), ShowsIDs: c.showsIDs, ShowsContent: c.showsContent(),
-		ShowsTrees: c.name == "show" || c.name == "cat-file" && c.showsIDs,
+		ShowsTrees: c.name == "show" || (c.name == "cat-file" || c.name == "rev-parse") && c.showsIDs,
 		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
-	request.OnlyPaths = c.writesOnlyPaths()
+	request.OnlyPaths, request.NoSubmodules = c.writesOnlyPaths(), strings.HasPrefix(c.name, "submodule")
 	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
 	for _, word := range operands(c.args) {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
+		if glob, within := relative(resolve(c.dir, word)); within && c.mustMatch(word) {
+			request.Globs = append(request.Globs, glob)
+		}
 	}
 	for _, word := range c.args {
 		if c.history && strings.HasPrefix(word, "-L") { // as in -L1,9:FILE
@@ -75,6 +79,13 @@ func (c *command) request() *gitcall.Request {
 		}
 	}
 	return request
+}
+
+// mustMatch reports whether a word is a wildcard at which git gives up unless the index has a match.
+func (c *command) mustMatch(word string) bool {
+	_, pathspecs := beforeDashes(c.args)
+	takesNoText := slices.Contains([]string{"add", "stage", "checkout", "restore"}, c.name)
+	return c.stages && (takesNoText || slices.Contains(pathspecs, word)) && strings.ContainsAny(word, "*?[") && word[0] != ':'
 }
 
 // reachedWords returns pathspecs that cover the directories of which the command needs every file.
@@ -194,8 +205,15 @@ func revisionsAmong(words []string) (names []string) {
 func (c *command) addRevisions(request *gitcall.Request) error {
 	words, _ := beforeDashes(c.args)
 	names, targets := revisionsAmong(words), revisionsAmong(c.targetWords())
-	if c.name == "stash" {
+	switch {
+	case c.name == "stash":
 		names = stashesIn(operands(c.args))
+	case c.name == "switch" && hasOption(c.args, "--orphan"):
+		names = append(names, gitformat.Hash(gitformat.KindTree, nil).String())
+	case c.name == "archive" && c.dir != confine.Workspace: // it starts from the tree of its directory
+		for _, name := range names {
+			names = append(names, name+":./")
+		}
 	}
 	if !c.parents { // the worker always makes HEAD ready
 		isHead := func(name string) bool { return name == "HEAD" }
@@ -209,6 +227,11 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 	}
 	ids, err := c.resolve(asked)
 	request.Objects = append(request.Objects, ids.of(names)...)
+	if c.compares() {
+		if request.Compared = c.comparedPaths(ids); request.Compared == nil {
+			return err
+		}
+	}
 	for _, name := range targets {
 		if start := startOf(name); ids[name] != "" {
 			request.Targets = append(request.Targets, start, ids[start], ids[name])

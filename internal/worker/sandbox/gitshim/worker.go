@@ -77,7 +77,7 @@ func (c *command) reportFailure(err error) error {
 
 func isFatal(exit *exec.ExitError) bool {
 	status := exit.Sys().(syscall.WaitStatus)
-	return exit.ExitCode() == exitFatal || status.Signaled() && status.Signal() != syscall.SIGPIPE
+	return exit.ExitCode() == exitFatal || exit.ExitCode() == exitUsage || status.Signaled() && status.Signal() != syscall.SIGPIPE
 }
 
 // monitor is git's fsmonitor hook, of version 2. It names the files that may have changed since it gave a token.

@@ -1,0 +1,44 @@
+package gitrepo
+
+import (
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
+
+// Imported commits have their submodules, of which the workspace has only notes. The commits that follow have them too,
+// or git would say that the first had deleted them.
+
+// findSubmodules must come before any directory is read.
+func (t *trunk) findSubmodules() error {
+	if len(t.imported.packs) == 0 || t.r.oldLayout {
+		return nil
+	}
+	notes, err := t.r.at(t.head).ContextList(t.r.ctx, access.GitSubmodules, false)
+	t.hasSubmodules = len(notes) > 0
+	return err
+}
+
+// addSubmodules adds those at and under a directory, unless files have taken their place.
+func (d *directory) addSubmodules(tree gitformat.Tree, version uint64) error {
+	if !d.t.hasSubmodules {
+		return nil
+	}
+	prefix := access.GitSubmodules + keys.Child(d.path, "")
+	notes, err := d.t.r.at(version).ContextList(d.t.r.ctx, prefix, true)
+	for i := 0; err == nil && i < len(notes); i++ {
+		name, _, isDeeper := strings.Cut(strings.TrimPrefix(notes[i].Name, prefix), "/")
+		id, valid := gitformat.ParseID(string(notes[i].Content))
+		switch path := strings.TrimPrefix(notes[i].Name, access.GitSubmodules); {
+		case !valid || name == "" || isNoPath(path) || strings.EqualFold(name, ".git"):
+		case tree[name].Mode != 0 || !d.t.r.Rules().CanRead(path):
+		case isDeeper:
+			err = d.addChild(tree, name, true)
+		default:
+			tree[name] = gitformat.Node{Mode: gitformat.ModeSubmodule, ID: id}
+		}
+	}
+	return err
+}
