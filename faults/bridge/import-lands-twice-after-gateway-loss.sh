@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# An import is one commit, even if its gateway is lost. It commits, and its gateway dies before answering. Another run then reverts it.
+# An import is one commit, even if its gateway is lost. It commits, and its gateway dies before answering. Another run then undoes it.
 # The client imports a second time, under a new id, and so wipes out that later commit. Reservations only fix the order of events.
 # A repository's import first loses a race, so that it is its second try that commits. CASE=folder imports a folder, which has one try.
 # Breaks: C9; R1; docs/api.md, "the client sends it again from the start, and it keeps its id".
@@ -38,11 +38,10 @@ other=$(jq -er --arg name "$name" '.nodes[] | select(.role == "gateway" and .nam
 	by branch close "$second" >/dev/null 2>&1
 	imported() { [ "$(by cat b)" = folder ]; }
 	await 60 imported
-	must by revert "$(by log --json | jq -rs 'first(.. | .run? // empty)')"
-	land 'echo later >>b'
+	if [ "${CASE:-}" = folder ]; then land 'echo old >b'; else must by revert "$(by log --json | jq -rs 'first(.. | .run? // empty)')"; fi
 ); rc=$?
 [ -n "${CONTROL:-}" ] || kill -KILL "$pid"
 [ $rc = 0 ] || exit 2
 wait $importer; echo "the import exits $?"; cat import.log; by log
-by cat b | grep -qx later || fail "the import landed twice, and erased a commit that was made after it had landed"
+by cat b | grep -qx old || fail "the import landed twice, and erased a commit that was made after it had landed"
 [ "$(by log | grep -c 'The folder')" = 1 ] || fail "the import landed twice"
