@@ -81,3 +81,33 @@ func TestAFolderImportLeavesTheCommitThatItLostTo(t *testing.T) {
 	c.prints("rival\n", "cat", "hot")
 	c.prints("", "cat", "new150")
 }
+
+// Each rival lands between the client's comparison and the import's acceptance, which the ledger does not validate.
+func TestAnImportMeetsWhatLandedBeforeItsFork(t *testing.T) {
+	c := upSmall(t)
+	c.sh("mkdir d; echo > d/old")
+	policy := filepath.Join(writeFiles(t, "policy", "[[merge]]\npath = 'x'\nrule = 'lines'\n"), "policy")
+	for lost, race := range map[string]struct {
+		rival  []string
+		header *api.ImportHeader
+		files  []client.File
+	}{
+		"d/new":            {[]string{"run", "--", "touch", "d/new"}, &api.ImportHeader{}, []client.File{{Path: "d/old", Delete: true}, {Path: "d"}}},
+		"e":                {[]string{"run", "--", "touch", "e"}, &api.ImportHeader{}, []client.File{{Path: "e/f"}}},
+		"package.json":     {[]string{"run", "--", "touch", "package.json"}, &api.ImportHeader{ProjectDirs: []string{""}}, nil},
+		"the merge policy": {[]string{"policy", "set", policy}, &api.ImportHeader{ContextReads: []string{"git-import/"}}, nil},
+	} {
+		base, err := c.library().Head(t.Context())
+		c.must(err)
+		race.header.Base = &base
+		c.ok(race.rival...)
+		result, err := c.library().Import(t.Context(), race.header, func(yield func(client.File, error) bool) {
+			for i := 0; i < len(race.files) && yield(race.files[i], nil); i++ {
+				continue
+			}
+		})
+		if conflicts := result.GetReceipt().GetConflicts(); err != nil || len(conflicts) != 1 || conflicts[0].Path != lost {
+			t.Errorf("an import that should lose %s: %v, %v", lost, result, err)
+		}
+	}
+}

@@ -15,8 +15,11 @@ echo 1 >>repo/list; GIT_AUTHOR_NAME=Ann commit repo checked; must by import repo
 id=$(by branch open) || exit 2
 must by branch exec "$id" -- sh -ec 'git branch old HEAD~3; echo mine >>file1; git commit -qam mine; echo stashed >>file2; git stash'
 snapshot=$(by branch snapshot "$id") || exit 2
+idle=$(by branch open) || exit 2
 must by import repo --no-history
 must git clone --depth 1 "file://$T/repo" clean; must by import clean
+must by branch exec "$idle" -- git log -p
+! grep hunter2 "$T/must.log" || fail "a run that first uses git after the removal sees the history"
 must by branch refresh "$id"
 look='git log --all -p; git stash pop; git status; git log -1 --format=%s; cat file2'
 by branch exec "$id" -- sh -ec "$look" >live || fail "git fails in the live run"

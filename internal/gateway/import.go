@@ -154,6 +154,11 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		if err := i.holdFiles(ctx, early.fileReads, rules); err != nil {
 			return err
 		}
+		if slices.Contains(header.ContextReads, access.GitImports) { // a repository's, which its client has merged
+			if err := i.checkSamePolicy(); err != nil {
+				return err
+			}
+		}
 		if err := i.holdProjects(ctx, header.ProjectDirs); err != nil {
 			return err
 		}
@@ -328,7 +333,7 @@ func (i *importer) nameConflicts(ctx context.Context, stale []*pb.Stale) error {
 			}
 		}
 		if key.Key == keys.Policy() {
-			conflict.Path = "the merge policy"
+			conflict.Path = policyName
 		}
 		lost.conflicts = append(lost.conflicts, conflict)
 	}

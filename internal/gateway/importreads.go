@@ -55,6 +55,20 @@ func (i *importer) holdTree(ctx context.Context, dir string) error {
 	return i.checkNoneAdded(ctx, func(path string) bool { return access.Within(path, dir) })
 }
 
+// policyName stands for the policy in a conflict.
+const policyName = "the merge policy"
+
+// checkSamePolicy makes a conflict of a policy that was set after the client's base.
+func (i *importer) checkSamePolicy() error {
+	if err := i.gateway.awaitConfig(i.configEpoch); err != nil {
+		return err
+	}
+	if version := i.gateway.currentRoster().config.PolicyVersion; i.seen != nil && version > i.seen.Version {
+		return conflicted{[]*api.Conflict{{Path: policyName, Version: version, Attempt: 1}}}
+	}
+	return nil
+}
+
 // holdProjects makes the commit depend on there being no new manifest or lockfile.
 func (i *importer) holdProjects(ctx context.Context, quoted []string) error {
 	for _, text := range quoted {

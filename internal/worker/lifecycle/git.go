@@ -20,7 +20,7 @@ func (s *session) addRepository(socket Socket) error {
 	options := gitrepo.Options{
 		Branch: s.branch, Stores: s.host.Stores, Cache: s.host.GitCache, Memory: s.host.Memory.For(s.spec.Tenant),
 		Rules:       func() access.Rules { return access.Rules{Tenant: s.currentTenant()} },
-		Head:        func() uint64 { return s.attempt.Load().head },
+		Head:        s.newestVersion,
 		ReadHistory: func() { s.readHistory.Store(true) },
 	}
 	if check, isCheck := socket.(checkoutSocket); isCheck {
@@ -35,6 +35,11 @@ func (s *session) addRepository(socket Socket) error {
 	s.start.repository = nil
 	defer s.watch.pause()()
 	return s.checkCollected(s.repository.Restore(saved))
+}
+
+func (s *session) newestVersion() (uint64, error) {
+	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: s.attempt.Load().head}}})
+	return response.GetHead(), err
 }
 
 // saveBranch adds the branch to a snapshot. withGit asks for its repository too, if that has been used.

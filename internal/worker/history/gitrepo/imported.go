@@ -35,8 +35,12 @@ func (r *Repository) openImported(version uint64) (history *imported, err error)
 		recent := packObjects{r.Cache, pack.Data.Name}
 		history.packs = append(history.packs, gitformat.Pack{Data: data, Index: index, Recent: recent})
 	}
-	if head := r.Head(); head > version && history.ID != "" {
-		newest, err := r.manifestAt(head)
+	if history.ID != "" {
+		head, err := r.Head()
+		if err != nil {
+			return nil, err
+		}
+		newest, err := r.manifestAt(max(head, version))
 		if err != nil {
 			return nil, err
 		}

@@ -36,8 +36,8 @@ type Options struct {
 	Rules  func() access.Rules
 	Cache  *Cache
 	Memory memorypool.Share
-	// Head returns a version no older than the attempt, even if the branch is.
-	Head func() uint64
+	// Head returns the cluster's newest version.
+	Head func() (uint64, error)
 	// ReadHistory hears that the run has looked at the commits before its own.
 	ReadHistory func()
 	// Checkout is set in a check. The run's change is then the commit Pending, on top of the trunk.
