@@ -81,6 +81,7 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 	g.serveQueue(stop)
 	g.takeOver(stop)
 	workerapi.Move.Handle(g.node.Server, g.move)
+	workerapi.FetchMove.Handle(g.node.Server, g.fetchMove)
 	leaderclient.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()
 		g.link.Relay(request, reply)

@@ -2,44 +2,62 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // move serves workerapi.Move. The leader lets no worker but the run's own give it away, and starts no run this way.
 func (g *gateway) move(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
-	tried := []string{request.LostWorker}
+	others := g.placer.others(time.Now(), request.LostWorker)
+	answer := &pb.Executed{Status: pb.Response_FENCED, Error: "no other worker is up"}
 	switch {
-	case !g.placer.hasOther(time.Now(), tried...):
-		return &pb.Executed{Status: pb.Response_FENCED, Error: "no other worker is up"}, nil
+	case len(others) == 0:
+		return answer, nil
 	case request.Move == nil:
 		return &pb.Executed{}, nil
 	case !request.Spec.GetOpen():
 		return &pb.Executed{Status: pb.Response_INVALID, Error: "only an open branch can move"}, nil
 	}
-	e := &execution{gateway: g, caller: &caller{roster: g.currentRoster(), tenant: request.Spec.Tenant}}
-	e.Request = pb.Execute{
-		Spec: request.Spec, Move: request.Move, ConfigEpoch: request.ConfigEpoch, Restart: true, Detach: true,
+	if offer := request.Move.Offer; offer != nil {
+		offer.Address = g.node.Settings.Address // the two workers may not reach each other
 	}
-	for { // others may be stopping too
-		executed, err := e.send(ctx, &e.Request, tried...)
-		if executed.GetStatus() != pb.Response_FENCED {
-			return executed, err
-		}
-		tried = append(tried, e.worker.name)
-		if !g.placer.hasOther(time.Now(), tried...) {
+	offered := &pb.Execute{Spec: request.Spec, Move: request.Move, ConfigEpoch: request.ConfigEpoch, Restart: true, Detach: true}
+	for _, w := range others { // each may be full, or stopping too
+		executed, err := workerapi.Execute.Call(ctx, w.client, offered)
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil, executed.Status == pb.Response_FENCED:
+		case executed.Status == pb.Response_REFUSED, executed.Status == pb.Response_DUPLICATE && request.Move.Offer != nil: // as from release 0.4
+			answer = executed
+		default:
 			return executed, nil
 		}
 	}
+	return answer, nil
 }
 
-// hasOther reports whether a run could be placed on another worker than the named ones.
-func (p *placer) hasOther(now time.Time, except ...string) bool {
+// fetchMove passes on a call of workerapi.FetchMove.
+func (g *gateway) fetchMove(ctx context.Context, request *pb.FetchMove) (*pb.FetchedMove, error) {
+	from := g.reach(request.Worker)
+	if from == nil {
+		return nil, fmt.Errorf("there is no worker named %q", request.Worker)
+	}
+	return workerapi.FetchMove.Call(ctx, from, request)
+}
+
+// others returns the workers that answer and are not stopping, apart from the named one, in any order.
+func (p *placer) others(now time.Time, except string) []*worker {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.ContainsFunc(p.workers, func(w *worker) bool {
-		return w.client.Available(now) && !slices.Contains(except, w.name)
+	others := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
+		return !w.client.Available(now) || w.node.Stopping || w.name == except
 	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
 }

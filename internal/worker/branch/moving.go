@@ -14,7 +14,7 @@ import (
 
 // ErrInterrupted is the error of a Judge that has given up waiting for a reservation. It fails only the call that waited,
 // so whoever made that call must have been killed.
-var ErrInterrupted = fmt.Errorf("the branch is moving to another worker: %w", syscall.EINTR)
+var ErrInterrupted = fmt.Errorf("the branch is moving to another worker: %w", syscall.ECANCELED)
 
 // A TraitKeeper is a Mirror that knows more of the files than the branch does.
 type TraitKeeper interface {
