@@ -9,5 +9,5 @@ The worker now also looks after it has sealed the branch, and before it stores a
 ## Found beside it
 
 A move waits five seconds for an open branch's commands. If the supervisor was killed for memory meanwhile, the move went on without one, so nothing could pack `/tmp` and `$HOME`, and they were lost with a notice.
-The move now waits for the next supervisor. They are still lost, with that notice, if memory runs out during the packing itself.
+The move now waits for the next supervisor. Running out of room during the packing itself was [fixed later](no-room-to-pack-scratch.md).
 A supervisor that was killed during a commit lost nothing, whether the commit landed or met a conflict.
