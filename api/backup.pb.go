@@ -31,6 +31,8 @@ type BackupRequest struct {
 	// The merge policy at that version, and the commit that set it.
 	Policy        string `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
 	PolicyVersion uint64 `protobuf:"varint,4,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	// What HoldHistory gave. The snapshots are refused if any of that has gone.
+	Oldest        *uint64 `protobuf:"varint,5,opt,name=oldest,proto3,oneof" json:"oldest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *BackupRequest) GetPolicy() string {
 func (x *BackupRequest) GetPolicyVersion() uint64 {
 	if x != nil {
 		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetOldest() uint64 {
+	if x != nil && x.Oldest != nil {
+		return *x.Oldest
 	}
 	return 0
 }
@@ -347,16 +356,63 @@ func (x *SnapshotPart) GetAt() uint64 {
 	return 0
 }
 
+// HeldHistory is a version and all after it. A first request names none.
+type HeldHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Oldest        *uint64                `protobuf:"varint,1,opt,name=oldest,proto3,oneof" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldHistory) Reset() {
+	*x = HeldHistory{}
+	mi := &file_branchyard_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldHistory) ProtoMessage() {}
+
+func (x *HeldHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldHistory.ProtoReflect.Descriptor instead.
+func (*HeldHistory) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HeldHistory) GetOldest() uint64 {
+	if x != nil && x.Oldest != nil {
+		return *x.Oldest
+	}
+	return 0
+}
+
 var File_branchyard_v1_backup_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1abranchyard/v1/backup.proto\x12\rbranchyard.v1\"t\n" +
+	"\x1abranchyard/v1/backup.proto\x12\rbranchyard.v1\"\x9c\x01\n" +
 	"\rBackupRequest\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x16\n" +
 	"\x06policy\x18\x03 \x01(\tR\x06policy\x12%\n" +
-	"\x0epolicy_version\x18\x04 \x01(\x04R\rpolicyVersion\"R\n" +
+	"\x0epolicy_version\x18\x04 \x01(\x04R\rpolicyVersion\x12\x1b\n" +
+	"\x06oldest\x18\x05 \x01(\x04H\x00R\x06oldest\x88\x01\x01B\t\n" +
+	"\a_oldest\"R\n" +
 	"\tQueuePart\x121\n" +
 	"\x06values\x18\x01 \x03(\v2\x19.branchyard.v1.QueueValueR\x06values\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"4\n" +
@@ -374,7 +430,10 @@ const file_branchyard_v1_backup_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12\x1a\n" +
 	"\bunusable\x18\x05 \x01(\tR\bunusable\x12\x0e\n" +
-	"\x02at\x18\x06 \x01(\x04R\x02atB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
+	"\x02at\x18\x06 \x01(\x04R\x02at\"5\n" +
+	"\vHeldHistory\x12\x1b\n" +
+	"\x06oldest\x18\x01 \x01(\x04H\x00R\x06oldest\x88\x01\x01B\t\n" +
+	"\a_oldestB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
 	file_branchyard_v1_backup_proto_rawDescOnce sync.Once
@@ -388,13 +447,14 @@ func file_branchyard_v1_backup_proto_rawDescGZIP() []byte {
 	return file_branchyard_v1_backup_proto_rawDescData
 }
 
-var file_branchyard_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_branchyard_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_branchyard_v1_backup_proto_goTypes = []any{
 	(*BackupRequest)(nil),       // 0: branchyard.v1.BackupRequest
 	(*QueuePart)(nil),           // 1: branchyard.v1.QueuePart
 	(*QueueValue)(nil),          // 2: branchyard.v1.QueueValue
 	(*RestoreQueueRequest)(nil), // 3: branchyard.v1.RestoreQueueRequest
 	(*SnapshotPart)(nil),        // 4: branchyard.v1.SnapshotPart
+	(*HeldHistory)(nil),         // 5: branchyard.v1.HeldHistory
 }
 var file_branchyard_v1_backup_proto_depIdxs = []int32{
 	2, // 0: branchyard.v1.QueuePart.values:type_name -> branchyard.v1.QueueValue
@@ -411,13 +471,15 @@ func file_branchyard_v1_backup_proto_init() {
 	if File_branchyard_v1_backup_proto != nil {
 		return
 	}
+	file_branchyard_v1_backup_proto_msgTypes[0].OneofWrappers = []any{}
+	file_branchyard_v1_backup_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_backup_proto_rawDesc), len(file_branchyard_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

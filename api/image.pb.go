@@ -32,8 +32,10 @@ type Image struct {
 	// The tenants that may use it. Empty means all.
 	Tenants []string `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// The size of its layers as they are stored.
-	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	AddedUnixNs   int64  `protobuf:"varint,5,opt,name=added_unix_ns,json=addedUnixNs,proto3" json:"added_unix_ns,omitempty"`
+	Bytes       uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	AddedUnixNs int64  `protobuf:"varint,5,opt,name=added_unix_ns,json=addedUnixNs,proto3" json:"added_unix_ns,omitempty"`
+	// For GetImageManifest: the version to read, if not the head.
+	At            *uint64 `protobuf:"varint,6,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Image) GetBytes() uint64 {
 func (x *Image) GetAddedUnixNs() int64 {
 	if x != nil {
 		return x.AddedUnixNs
+	}
+	return 0
+}
+
+func (x *Image) GetAt() uint64 {
+	if x != nil && x.At != nil {
+		return *x.At
 	}
 	return 0
 }
@@ -259,9 +268,11 @@ func (x *ImageLayer) GetParts() [][]byte {
 
 // ImagePart is up to 8 MiB of a layer.
 type ImagePart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// For GetImagePart: the version to read, if not the head.
+	At            *uint64 `protobuf:"varint,3,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,17 +321,26 @@ func (x *ImagePart) GetData() []byte {
 	return nil
 }
 
+func (x *ImagePart) GetAt() uint64 {
+	if x != nil && x.At != nil {
+		return *x.At
+	}
+	return 0
+}
+
 var File_branchyard_v1_image_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_image_proto_rawDesc = "" +
 	"\n" +
-	"\x19branchyard/v1/image.proto\x12\rbranchyard.v1\"\x87\x01\n" +
+	"\x19branchyard/v1/image.proto\x12\rbranchyard.v1\"\xa3\x01\n" +
 	"\x05Image\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x18\n" +
 	"\atenants\x18\x03 \x03(\tR\atenants\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\"\n" +
-	"\radded_unix_ns\x18\x05 \x01(\x03R\vaddedUnixNs\"9\n" +
+	"\radded_unix_ns\x18\x05 \x01(\x03R\vaddedUnixNs\x12\x13\n" +
+	"\x02at\x18\x06 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
+	"\x03_at\"9\n" +
 	"\tImageList\x12,\n" +
 	"\x06images\x18\x01 \x03(\v2\x14.branchyard.v1.ImageR\x06images\"~\n" +
 	"\rImageManifest\x12\x16\n" +
@@ -329,10 +349,12 @@ const file_branchyard_v1_image_proto_rawDesc = "" +
 	"\radded_unix_ns\x18\x03 \x01(\x03R\vaddedUnixNs\"\"\n" +
 	"\n" +
 	"ImageLayer\x12\x14\n" +
-	"\x05parts\x18\x01 \x03(\fR\x05parts\"7\n" +
+	"\x05parts\x18\x01 \x03(\fR\x05parts\"S\n" +
 	"\tImagePart\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04dataB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x13\n" +
+	"\x02at\x18\x03 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
+	"\x03_atB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
 	file_branchyard_v1_image_proto_rawDescOnce sync.Once
@@ -369,6 +391,8 @@ func file_branchyard_v1_image_proto_init() {
 	if File_branchyard_v1_image_proto != nil {
 		return
 	}
+	file_branchyard_v1_image_proto_msgTypes[0].OneofWrappers = []any{}
+	file_branchyard_v1_image_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

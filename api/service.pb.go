@@ -5746,7 +5746,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xd1\x1d\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\x9a\x1e\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5803,6 +5803,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\bAddImage\x12\x1e.branchyard.v1.AddImageRequest\x1a\x14.branchyard.v1.Image\x12@\n" +
 	"\vRemoveImage\x12\x1b.branchyard.v1.ImageRequest\x1a\x14.branchyard.v1.Empty\x12F\n" +
 	"\x10GetImageManifest\x12\x14.branchyard.v1.Image\x1a\x1c.branchyard.v1.ImageManifest\x12G\n" +
+	"\vHoldHistory\x12\x1a.branchyard.v1.HeldHistory\x1a\x1a.branchyard.v1.HeldHistory0\x01\x12G\n" +
 	"\vBackUpQueue\x12\x1c.branchyard.v1.BackupRequest\x1a\x18.branchyard.v1.QueuePart0\x01\x12H\n" +
 	"\fRestoreQueue\x12\".branchyard.v1.RestoreQueueRequest\x1a\x14.branchyard.v1.Empty\x12N\n" +
 	"\x0fBackUpSnapshots\x12\x1c.branchyard.v1.BackupRequest\x1a\x1b.branchyard.v1.SnapshotPart0\x01\x12F\n" +
@@ -5914,15 +5915,16 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*JoinRequest)(nil),            // 87: branchyard.v1.JoinRequest
 	(*ImagePart)(nil),              // 88: branchyard.v1.ImagePart
 	(*Image)(nil),                  // 89: branchyard.v1.Image
-	(*BackupRequest)(nil),          // 90: branchyard.v1.BackupRequest
-	(*RestoreQueueRequest)(nil),    // 91: branchyard.v1.RestoreQueueRequest
-	(*SnapshotPart)(nil),           // 92: branchyard.v1.SnapshotPart
-	(*StartCampaignResult)(nil),    // 93: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 94: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 95: branchyard.v1.CampaignList
-	(*ImageList)(nil),              // 96: branchyard.v1.ImageList
-	(*JoinResult)(nil),             // 97: branchyard.v1.JoinResult
-	(*QueuePart)(nil),              // 98: branchyard.v1.QueuePart
+	(*HeldHistory)(nil),            // 90: branchyard.v1.HeldHistory
+	(*BackupRequest)(nil),          // 91: branchyard.v1.BackupRequest
+	(*RestoreQueueRequest)(nil),    // 92: branchyard.v1.RestoreQueueRequest
+	(*SnapshotPart)(nil),           // 93: branchyard.v1.SnapshotPart
+	(*StartCampaignResult)(nil),    // 94: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 95: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 96: branchyard.v1.CampaignList
+	(*ImageList)(nil),              // 97: branchyard.v1.ImageList
+	(*JoinResult)(nil),             // 98: branchyard.v1.JoinResult
+	(*QueuePart)(nil),              // 99: branchyard.v1.QueuePart
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
 	76,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
@@ -6031,69 +6033,71 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	59,  // 103: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
 	60,  // 104: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
 	89,  // 105: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
-	90,  // 106: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
-	91,  // 107: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
-	90,  // 108: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
-	92,  // 109: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
-	1,   // 110: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,   // 111: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,   // 112: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,   // 113: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,   // 114: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11,  // 115: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13,  // 116: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,   // 117: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11,  // 118: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	26,  // 119: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,   // 120: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	93,  // 121: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	94,  // 122: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	95,  // 123: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	94,  // 124: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21,  // 125: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21,  // 126: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21,  // 127: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21,  // 128: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	21,  // 129: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
-	27,  // 130: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	30,  // 131: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	31,  // 132: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	33,  // 133: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	38,  // 134: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	42,  // 135: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	42,  // 136: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	45,  // 137: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	47,  // 138: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	50,  // 139: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	51,  // 140: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	52,  // 141: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	53,  // 142: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	54,  // 143: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	55,  // 144: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	56,  // 145: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	58,  // 146: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	96,  // 147: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
-	66,  // 148: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	71,  // 149: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	77,  // 150: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	80,  // 151: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	63,  // 152: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,   // 153: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,   // 154: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,   // 155: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	97,  // 156: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	1,   // 157: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
-	88,  // 158: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
-	89,  // 159: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
-	1,   // 160: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
-	81,  // 161: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
-	98,  // 162: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
-	1,   // 163: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
-	92,  // 164: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
-	1,   // 165: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
-	74,  // 166: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	111, // [111:167] is the sub-list for method output_type
-	55,  // [55:111] is the sub-list for method input_type
+	90,  // 106: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
+	91,  // 107: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
+	92,  // 108: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
+	91,  // 109: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
+	93,  // 110: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
+	1,   // 111: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,   // 112: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,   // 113: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,   // 114: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,   // 115: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11,  // 116: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13,  // 117: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,   // 118: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11,  // 119: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	26,  // 120: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,   // 121: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	94,  // 122: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	95,  // 123: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	96,  // 124: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	95,  // 125: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21,  // 126: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21,  // 127: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21,  // 128: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21,  // 129: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21,  // 130: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	27,  // 131: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	30,  // 132: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	31,  // 133: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	33,  // 134: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	38,  // 135: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	42,  // 136: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	42,  // 137: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	45,  // 138: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	47,  // 139: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	50,  // 140: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	51,  // 141: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	52,  // 142: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	53,  // 143: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	54,  // 144: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	55,  // 145: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	56,  // 146: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	58,  // 147: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	97,  // 148: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
+	66,  // 149: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	71,  // 150: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	77,  // 151: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	80,  // 152: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	63,  // 153: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,   // 154: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,   // 155: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,   // 156: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	98,  // 157: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	1,   // 158: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
+	88,  // 159: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
+	89,  // 160: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
+	1,   // 161: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
+	81,  // 162: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
+	90,  // 163: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
+	99,  // 164: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
+	1,   // 165: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
+	93,  // 166: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
+	1,   // 167: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
+	74,  // 168: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	112, // [112:169] is the sub-list for method output_type
+	55,  // [55:112] is the sub-list for method input_type
 	55,  // [55:55] is the sub-list for extension type_name
 	55,  // [55:55] is the sub-list for extension extendee
 	0,   // [0:55] is the sub-list for field type_name

@@ -6,12 +6,41 @@ import (
 	"io"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/branchyard/branchyard/api"
 )
 
 // These calls serve `branchyard backup` and `restore`, and need the operator's token.
 
 const snapshotPartBytes = 1 << 20
+
+// HoldHistory keeps the history that is retained now from being freed, until a minute after ctx has ended. It returns
+// the oldest version of that, or nil if the gateway is of release 0.4. BackUpSnapshots tells whether the hold has lasted.
+func (c *Client) HoldHistory(ctx context.Context) (oldest *uint64, err error) {
+	held, failed := make(chan *uint64, 1), make(chan error, 1)
+	go func() {
+		request, r := &api.HeldHistory{}, &retrier{client: c}
+		failed <- r.do(ctx, func(s service) error {
+			err := receive(ctx, r, s, service.HoldHistory, request, func(answer *api.HeldHistory) error {
+				if request.Oldest == nil {
+					held <- answer.Oldest
+				}
+				request = answer
+				return nil
+			})
+			if request.Oldest == nil && connect.CodeOf(err) == connect.CodeUnimplemented {
+				return nil
+			}
+			return err
+		})
+	}()
+	select {
+	case oldest = <-held:
+	case err = <-failed:
+	}
+	return oldest, err
+}
 
 // BackUpQueue visits the queue's values at a version, in the order in which RestoreQueue must be given them.
 func (c *Client) BackUpQueue(ctx context.Context, at uint64, visit func(*api.QueueValue) error) error {

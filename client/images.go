@@ -42,11 +42,21 @@ func (c *Client) RemoveImage(ctx context.Context, name string) error {
 
 // ImageManifest returns what the image with some digest is made of.
 func (c *Client) ImageManifest(ctx context.Context, digest string) (*api.ImageManifest, error) {
-	return unary(ctx, c, service.GetImageManifest, &api.Image{Digest: digest})
+	return c.ImageManifestAt(ctx, digest, nil)
+}
+
+// ImageManifestAt is ImageManifest at a version.
+func (c *Client) ImageManifestAt(ctx context.Context, digest string, at *uint64) (*api.ImageManifest, error) {
+	return unary(ctx, c, service.GetImageManifest, &api.Image{Digest: digest, At: at})
 }
 
 // ImagePart returns the part of a layer that has some SHA-256.
 func (c *Client) ImagePart(ctx context.Context, hash []byte) ([]byte, error) {
-	part, err := unary(ctx, c, service.GetImagePart, &api.ImagePart{Sha256: hash})
+	return c.ImagePartAt(ctx, hash, nil)
+}
+
+// ImagePartAt is ImagePart at a version.
+func (c *Client) ImagePartAt(ctx context.Context, hash []byte, at *uint64) ([]byte, error) {
+	part, err := unary(ctx, c, service.GetImagePart, &api.ImagePart{Sha256: hash, At: at})
 	return part.GetData(), err
 }

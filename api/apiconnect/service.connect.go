@@ -143,6 +143,8 @@ const (
 	// BranchyardGetImageManifestProcedure is the fully-qualified name of the Branchyard's
 	// GetImageManifest RPC.
 	BranchyardGetImageManifestProcedure = "/branchyard.v1.Branchyard/GetImageManifest"
+	// BranchyardHoldHistoryProcedure is the fully-qualified name of the Branchyard's HoldHistory RPC.
+	BranchyardHoldHistoryProcedure = "/branchyard.v1.Branchyard/HoldHistory"
 	// BranchyardBackUpQueueProcedure is the fully-qualified name of the Branchyard's BackUpQueue RPC.
 	BranchyardBackUpQueueProcedure = "/branchyard.v1.Branchyard/BackUpQueue"
 	// BranchyardRestoreQueueProcedure is the fully-qualified name of the Branchyard's RestoreQueue RPC.
@@ -227,6 +229,8 @@ type BranchyardClient interface {
 	RemoveImage(context.Context, *api.ImageRequest) (*api.Empty, error)
 	// GetImageManifest goes by the digest alone.
 	GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error)
+	// HoldHistory answers once, and keeps that history from `retain` until a minute after the call has ended.
+	HoldHistory(context.Context, *api.HeldHistory) (*connect.ServerStreamForClient[api.HeldHistory], error)
 	BackUpQueue(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.QueuePart], error)
 	RestoreQueue(context.Context, *api.RestoreQueueRequest) (*api.Empty, error)
 	// BackUpSnapshots sends each snapshot's parts in turn. Only the last part has fields other than the data.
@@ -552,6 +556,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("GetImageManifest")),
 			connect.WithClientOptions(opts...),
 		),
+		holdHistory: connect.NewClient[api.HeldHistory, api.HeldHistory](
+			httpClient,
+			baseURL+BranchyardHoldHistoryProcedure,
+			connect.WithSchema(branchyardMethods.ByName("HoldHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		backUpQueue: connect.NewClient[api.BackupRequest, api.QueuePart](
 			httpClient,
 			baseURL+BranchyardBackUpQueueProcedure,
@@ -638,6 +648,7 @@ type branchyardClient struct {
 	addImage         *connect.Client[api.AddImageRequest, api.Image]
 	removeImage      *connect.Client[api.ImageRequest, api.Empty]
 	getImageManifest *connect.Client[api.Image, api.ImageManifest]
+	holdHistory      *connect.Client[api.HeldHistory, api.HeldHistory]
 	backUpQueue      *connect.Client[api.BackupRequest, api.QueuePart]
 	restoreQueue     *connect.Client[api.RestoreQueueRequest, api.Empty]
 	backUpSnapshots  *connect.Client[api.BackupRequest, api.SnapshotPart]
@@ -1072,6 +1083,11 @@ func (c *branchyardClient) GetImageManifest(ctx context.Context, req *api.Image)
 	return nil, err
 }
 
+// HoldHistory calls branchyard.v1.Branchyard.HoldHistory.
+func (c *branchyardClient) HoldHistory(ctx context.Context, req *api.HeldHistory) (*connect.ServerStreamForClient[api.HeldHistory], error) {
+	return c.holdHistory.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // BackUpQueue calls branchyard.v1.Branchyard.BackUpQueue.
 func (c *branchyardClient) BackUpQueue(ctx context.Context, req *api.BackupRequest) (*connect.ServerStreamForClient[api.QueuePart], error) {
 	return c.backUpQueue.CallServerStream(ctx, connect.NewRequest(req))
@@ -1175,6 +1191,8 @@ type BranchyardHandler interface {
 	RemoveImage(context.Context, *api.ImageRequest) (*api.Empty, error)
 	// GetImageManifest goes by the digest alone.
 	GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error)
+	// HoldHistory answers once, and keeps that history from `retain` until a minute after the call has ended.
+	HoldHistory(context.Context, *api.HeldHistory, *connect.ServerStream[api.HeldHistory]) error
 	BackUpQueue(context.Context, *api.BackupRequest, *connect.ServerStream[api.QueuePart]) error
 	RestoreQueue(context.Context, *api.RestoreQueueRequest) (*api.Empty, error)
 	// BackUpSnapshots sends each snapshot's parts in turn. Only the last part has fields other than the data.
@@ -1496,6 +1514,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("GetImageManifest")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardHoldHistoryHandler := connect.NewServerStreamHandlerSimple(
+		BranchyardHoldHistoryProcedure,
+		svc.HoldHistory,
+		connect.WithSchema(branchyardMethods.ByName("HoldHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardBackUpQueueHandler := connect.NewServerStreamHandlerSimple(
 		BranchyardBackUpQueueProcedure,
 		svc.BackUpQueue,
@@ -1630,6 +1654,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardRemoveImageHandler.ServeHTTP(w, r)
 		case BranchyardGetImageManifestProcedure:
 			branchyardGetImageManifestHandler.ServeHTTP(w, r)
+		case BranchyardHoldHistoryProcedure:
+			branchyardHoldHistoryHandler.ServeHTTP(w, r)
 		case BranchyardBackUpQueueProcedure:
 			branchyardBackUpQueueHandler.ServeHTTP(w, r)
 		case BranchyardRestoreQueueProcedure:
@@ -1851,6 +1877,10 @@ func (UnimplementedBranchyardHandler) RemoveImage(context.Context, *api.ImageReq
 
 func (UnimplementedBranchyardHandler) GetImageManifest(context.Context, *api.Image) (*api.ImageManifest, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetImageManifest is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) HoldHistory(context.Context, *api.HeldHistory, *connect.ServerStream[api.HeldHistory]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.HoldHistory is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) BackUpQueue(context.Context, *api.BackupRequest, *connect.ServerStream[api.QueuePart]) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"iter"
 	"os"
 	"slices"
@@ -32,6 +33,43 @@ type SnapshotConverter interface {
 	) error
 	// Bind returns what to store for one of those. The error is os.ErrInvalid if it does not fit the workspace.
 	Bind(ctx context.Context, at storeclient.Snapshot, exported []byte) ([]byte, error)
+}
+
+func (g *gateway) HoldHistory(ctx context.Context, held *api.HeldHistory, stream *connect.ServerStream[api.HeldHistory]) error {
+	who := callerOf(ctx)
+	if err := who.mustBeOperator("take a backup"); err != nil {
+		return err
+	}
+	if held.Oldest == nil { // the leader holds it until a heartbeat says the same
+		position, err := g.ask(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{Pin: true}}})
+		if err != nil {
+			return err
+		}
+		held.Oldest = &position.Horizon
+	}
+	defer g.pin(who, *held.Oldest, resumeGrace)()
+	if err := stream.Send(held); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case <-g.lifetime.Done():
+	}
+	return unavailable("%s is stopping", g.node.Name)
+}
+
+// checkHeld fails if a snapshot that was there at a backup's version may have been collected since.
+func (g *gateway) checkHeld(ctx context.Context, request *api.BackupRequest) error {
+	position, err := g.head(ctx)
+	switch retained := request.At - min(request.At, g.link.Config().KeepVersions); {
+	case err != nil:
+		return err
+	case request.Oldest != nil && position.Horizon > *request.Oldest:
+		return fmt.Errorf("the backup was cut off for too long, and its snapshots need version %d: %w", *request.Oldest, storeclient.ErrCollected)
+	case request.Oldest == nil && position.Horizon > retained:
+		return invalid("`retain` may have freed some snapshots during this backup: take it with this release's program, which holds them")
+	}
+	return nil
 }
 
 // beginBackup keeps the request's version until release is called.
@@ -95,7 +133,10 @@ func (g *gateway) BackUpSnapshots(
 		whole.Data, whole.Last = nil, true
 		return stream.Send(whole)
 	}
-	return g.snapshots.Export(ctx, g.stores, v.caller.roster.config.Tenants, v.caller.position.Index, request, send)
+	if err := g.snapshots.Export(ctx, g.stores, v.caller.roster.config.Tenants, v.caller.position.Index, request, send); err != nil {
+		return err
+	}
+	return g.checkHeld(ctx, request)
 }
 
 func (g *gateway) RestoreSnapshot(ctx context.Context, stream *connect.ClientStream[api.SnapshotPart]) (*api.Empty, error) {

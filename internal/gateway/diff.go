@@ -46,6 +46,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, to *connec
 	} else if _, err := g.viewAt(ctx, &version); err != nil {
 		return err
 	}
+	defer g.pin(who, version-1, 0)()
 	before, after := g.stores.At(who.tenant, version-1), g.stores.At(who.tenant, version)
 	end, err := patiently(ctx, after.Commit)
 	if err != nil {

@@ -17,9 +17,6 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 	if err != nil {
 		return err
 	}
-	if !request.OneFile {
-		defer g.pin(v.caller, v.Version, pinLingers)()
-	}
 	path, entry, err := v.find(ctx, request.Path, !request.EntriesOnly)
 	if err != nil {
 		return err
@@ -33,6 +30,7 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 			return err
 		}
 		defer transfers.leave()
+		defer g.pin(v.caller, v.Version, pinLingers)()
 	}
 	e := &export{view: v, stream: stream, entriesOnly: request.EntriesOnly}
 	if entry.Kind == pb.Entry_FILE {
@@ -40,10 +38,13 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 	} else {
 		err = walkDirs(ctx, path, e.dir)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = e.flush()
 	}
-	return e.flush()
+	if err != nil {
+		g.pin(v.caller, v.Version, resumeGrace)()
+	}
+	return err
 }
 
 // An export packs files into a stream's messages.

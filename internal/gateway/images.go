@@ -98,7 +98,7 @@ func (g *gateway) GetImageManifest(ctx context.Context, request *api.Image) (*ap
 	if err := callerOf(ctx).mustBeOperator("read images"); err != nil {
 		return nil, err
 	}
-	value, err := g.imageValue(ctx, image.ManifestPrefix+request.Digest)
+	value, err := g.imageValue(ctx, image.ManifestPrefix+request.Digest, request.At)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (g *gateway) PutImagePart(ctx context.Context, part *api.ImagePart) (*api.E
 		return nil, err
 	}
 	key := image.PartKey(part.Sha256)
-	if _, err := g.imageValue(ctx, key); len(part.Data) == 0 || connect.CodeOf(err) != connect.CodeNotFound {
+	if _, err := g.imageValue(ctx, key, nil); len(part.Data) == 0 || connect.CodeOf(err) != connect.CodeNotFound {
 		return &api.Empty{}, err
 	}
 	if hash := sha256.Sum256(part.Data); len(part.Data) > image.PartBytes || !bytes.Equal(hash[:], part.Sha256) {
@@ -68,7 +68,7 @@ func (g *gateway) GetImagePart(ctx context.Context, part *api.ImagePart) (*api.I
 	if err := who.mustBeOperator("read images"); err != nil {
 		return nil, err
 	}
-	value, err := g.imageValue(ctx, key)
+	value, err := g.imageValue(ctx, key, part.At)
 	if err := cmp.Or(err, stored.UnmarshalVT(value)); err != nil {
 		return nil, err
 	}
@@ -78,8 +78,8 @@ func (g *gateway) GetImagePart(ctx context.Context, part *api.ImagePart) (*api.I
 	return part, err
 }
 
-func (g *gateway) imageValue(ctx context.Context, key string) ([]byte, error) {
-	v, err := g.viewAt(ctx, nil)
+func (g *gateway) imageValue(ctx context.Context, key string, at *uint64) ([]byte, error) {
+	v, err := g.viewAt(ctx, at)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,7 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 	if err := cmp.Or(err, kept.UnmarshalVT(data)); err != nil {
 		return err
 	}
+	defer g.pin(who, kept.Fork, 0)()
 	for _, m := range kept.Mutations {
 		if kind := changeKind(who, end.Receipt.Owner(), m); values && kind != "" && m.Op > pb.Mutation_DELETE_FILE {
 			change := &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Amount: m.Amount, Value: m.Value, ValueSize: uint64(len(m.Value))}

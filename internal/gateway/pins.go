@@ -9,6 +9,9 @@ import (
 // It also keeps the pin in the last heartbeat of a gateway that stops, and the leader then holds it a while longer.
 const pinLingers = 10 * time.Second
 
+// resumeGrace is how long one stays pinned after its reader was cut off.
+const resumeGrace = time.Minute
+
 // pins are the versions that long reads are using. Heartbeats carry the oldest, and the leader retains it.
 type pins struct {
 	mutex sync.Mutex
@@ -26,7 +29,7 @@ func (g *gateway) pin(who *caller, version uint64, linger time.Duration) (releas
 	defer g.pins.mutex.Unlock()
 	p := g.pins.held[version]
 	if p == nil {
-		if version == 0 || version < who.position.GetHorizon() {
+		if version < who.position.GetHorizon() {
 			return func() {}
 		}
 		p = &pin{}
@@ -45,15 +48,15 @@ func (g *gateway) pin(who *caller, version uint64, linger time.Duration) (releas
 	}
 }
 
-// oldest returns the oldest pinned version, or zero.
-func (p *pins) oldest() (oldest uint64) {
+// oldest returns the oldest pinned version, if any.
+func (p *pins) oldest() (oldest *uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for version, held := range p.held {
 		if held.readers == 0 && time.Now().After(held.end) {
 			delete(p.held, version)
-		} else if oldest == 0 || version < oldest {
-			oldest = version
+		} else if oldest == nil || version < *oldest {
+			oldest = &version
 		}
 	}
 	return oldest

@@ -60,6 +60,7 @@ type Core struct {
 
 	replica  replica
 	term     *term // nil unless the core leads, and its ledger has caught up
+	followed bool  // it has heard from another leader
 	snapshot snapshot
 	replies  []ledger.Reply // to send at the end of Advance
 

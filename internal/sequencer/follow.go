@@ -33,6 +33,9 @@ type replica struct {
 
 // follow keeps the replica up with the log, and starts a term once an elected node has applied all of it.
 func (c *Core) follow(now time.Time) {
+	if leader := c.group.LeaderAddress(); leader != "" && leader != c.config.Self.Address {
+		c.followed = true
+	}
 	r := &c.replica
 	if r.replaying {
 		return
@@ -46,7 +49,9 @@ func (c *Core) follow(now time.Time) {
 			c.startReplay()
 		}
 	} else if number != 0 && r.index == c.group.Last() {
-		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, c.config.Ledger)}
+		options := c.config.Ledger
+		options.FromDisk = !c.followed
+		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, options)}
 		c.group.Confirm() // sends heartbeats, for the pulse to repeat if the very first call is a long one
 		c.config.Logger.Info("leading", "term", number, "head", r.state.Head())
 	}

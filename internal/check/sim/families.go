@@ -24,6 +24,7 @@ type family struct {
 	steps    steps
 	members  int
 	landedBy string
+	started  []string // the members whose agents have run
 	// began is when the first member was offered, and takenBy has the head once each snapshot had been taken.
 	began   time.Duration
 	takenBy map[string]uint64
@@ -84,6 +85,7 @@ func (s *simulation) offerMember(f *family, snapshot string) {
 
 func (s *simulation) judgeMember(f *family, record *checker.Record, spec *api.RunSpec, receipt *api.Receipt) {
 	inherits := spec.FromSnapshot != ""
+	mayBeCollected := s.shape.keptVersions > 0 && !slices.Contains(f.started, spec.Id)
 	switch reason := receipt.GetReason(); {
 	case receipt == nil: // it was refused
 		return
@@ -93,7 +95,7 @@ func (s *simulation) judgeMember(f *family, record *checker.Record, spec *api.Ru
 	case inherits && reason == api.ReasonConflict:
 		s.Events[SnapshotWasStale]++
 		return
-	case inherits && reason == api.ReasonCannotStart && (s.shape.keptVersions > 0 || receipt.ConflictAborts == 5):
+	case inherits && reason == api.ReasonCannotStart && (mayBeCollected || receipt.ConflictAborts == 5):
 		return
 	}
 	if inherits && receipt.Fork <= f.takenBy[spec.FromSnapshot] { // it has stayed on the branch that it inherited
@@ -118,6 +120,7 @@ func (s *simulation) judgeMember(f *family, record *checker.Record, spec *api.Ru
 func (m runMachine) runMember(ctx context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {
 	s, id := m.sim, command.Argv[0]
 	f, socket, clock := s.families[id], command.Socket.(agent.Snapshotter), m.ScriptClock(ctx)
+	f.started = append(f.started, id)
 	if command.Open != nil && command.Open.Inherited() != nil {
 		return lifecycle.Exit{Code: 1}, nil // it does not repair, and so starts again
 	}

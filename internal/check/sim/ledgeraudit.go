@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,10 +20,12 @@ type ledgerAudit struct {
 	entries   map[uint64][]byte   // empty for one that is not a batch
 	snapshots map[uint64][]uint64 // hashes, by index
 	named     map[uint64]uint64   // the highest version that a reply named while so much was committed
+	answers   answerAudit
 }
 
 func newLedgerAudit() ledgerAudit {
-	return ledgerAudit{map[uint64][]byte{}, map[uint64][]uint64{}, map[uint64]uint64{}}
+	answers := answerAudit{amended: map[uint64][]*pb.Request{}, accepted: map[uint64]*pb.Accepted{}}
+	return ledgerAudit{map[uint64][]byte{}, map[uint64][]uint64{}, map[uint64]uint64{}, answers}
 }
 
 func (a *ledgerAudit) noteReply(n *sequencerNode, response *pb.Response) {
@@ -51,7 +54,7 @@ func (a *ledgerAudit) collect(n *sequencerNode) {
 }
 
 // judge replays the log on one thread. Every snapshot must be that replay's, and every commit valid by a plain map.
-func (a *ledgerAudit) judge(shards int, last uint64) error {
+func (a *ledgerAudit) judge(shards int, last uint64, retention *retentionAudit) error {
 	if _, found := a.entries[last]; !found {
 		return fmt.Errorf("the audit has %d entries, of a log that reaches %d", len(a.entries), last)
 	}
@@ -64,16 +67,21 @@ func (a *ledgerAudit) judge(shards int, last uint64) error {
 				return err
 			}
 			for _, record := range batch.Records {
+				a.answers.take(record)
+				retention.take(record.GetEnd())
 				if err := v.take(record); err != nil {
 					return err
 				}
 			}
 			state.Apply(index, batch)
+			if err := retention.judge(batch, state.Config().KeepVersions); err != nil {
+				return err
+			}
 		}
 		if a.named[index] > state.Head() {
 			return fmt.Errorf("a reply named version %d before it was committed", a.named[index])
 		}
-		if err := a.judgeSnapshots(index, state); err != nil {
+		if err := errors.Join(a.answers.judge(index), a.judgeSnapshots(index, state)); err != nil {
 			return err
 		}
 	}

@@ -83,7 +83,11 @@ func (n *sequencerNode) leads() bool {
 
 func (n *sequencerNode) sequence(request *pb.Request, reply func(*pb.Response, error)) {
 	n.sim.Bug.displace(request, &n.sim.auditor)
-	n.screenAndHandle(ledger.NewCall(request, func(response *pb.Response) { reply(response, nil) }))
+	audit := n.auditAnswer(request)
+	n.screenAndHandle(ledger.NewCall(request, func(response *pb.Response) {
+		audit(response)
+		reply(response, nil)
+	}))
 }
 
 func (n *sequencerNode) serveFeed(request *pb.FeedRequest, reply func(*pb.FeedReply, error)) {

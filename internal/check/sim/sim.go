@@ -28,6 +28,8 @@ type Options struct {
 	Seed uint64
 	// Bug is planted, to show that the checks would catch it.
 	Bug Bug
+	// RetainOne keeps a single version, and adds work that needs older ones.
+	RetainOne bool
 	// Story, if not nil, is told what happens.
 	Story io.Writer
 }
@@ -199,7 +201,7 @@ func Run(options Options) (result Result, err error) {
 		}
 	}
 	if s.failure == nil {
-		s.failure = s.ledgerAudit.judge(s.shape.shards, s.auditor.index)
+		s.failure = s.ledgerAudit.judge(s.shape.shards, s.auditor.index, &retentionAudit{staged: s.auditor.staged})
 	}
 	return result, s.failure
 }
@@ -228,6 +230,9 @@ func (s *simulation) build() {
 		fallthrough
 	case toolsRace:
 		s.shape.keptVersions = 0 // each tool is run again at the version before its commit
+	}
+	if s.RetainOne {
+		s.shape.keptVersions = 1
 	}
 	s.Note("%+v", s.shape)
 	for range s.shape.sequencers {
@@ -287,6 +292,9 @@ func (s *simulation) offerRunsAndFaults() {
 		s.After(s.Between(0, s.shape.faultyFor), world.Pick(s.World, mix...))
 	}
 	s.startFaults()
+	if s.RetainOne {
+		s.meddle(s.outlastTheHistory)
+	}
 	if storyOf(s.Seed) != campaignsRun && s.Chance(0.1) {
 		s.startCampaigns()
 	}

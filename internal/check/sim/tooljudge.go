@@ -30,7 +30,7 @@ func (s *simulation) landTool(t *tool) bool {
 	record.Witnessed = true
 	s.record(record, result.Receipt)
 	switch {
-	case record.Outcome == api.Committed:
+	case record.Outcome == api.Committed && !s.RetainOne: // or the version before is gone
 		s.judgeTool(t, record)
 	case t.broken && record.Reason == api.ReasonCheckFailed:
 	case t.recovery == applyLater && result.Receipt.ChangesKept:

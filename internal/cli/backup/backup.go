@@ -51,6 +51,7 @@ type manifest struct {
 	HadSecrets []string `json:"had_secrets,omitempty"`
 
 	policy *api.Policy
+	oldest *uint64 // of the history that is held
 }
 
 // Summary says what a backup holds.
@@ -75,6 +76,8 @@ type GitNotes func(ctx context.Context, cluster *client.Client, at uint64) ([]*a
 func Write(
 	ctx context.Context, cluster *client.Client, to io.Writer, notes GitNotes, progress func(Summary),
 ) (Summary, error) {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
 	described, err := describe(ctx, cluster)
 	if err != nil {
 		return Summary{}, err
@@ -99,7 +102,7 @@ func Write(
 	if err := w.putValues(ctx, cluster, notes); err != nil {
 		return Summary{}, err
 	}
-	if err := w.putWork(ctx, cluster, described.policy); err != nil {
+	if err := w.putWork(ctx, cluster, described.policy, described.oldest); err != nil {
 		return Summary{}, err
 	}
 	if err := w.putImages(ctx, cluster, described.Images); err != nil {
@@ -108,7 +111,7 @@ func Write(
 	return w.Summary, errors.Join(w.err, w.archive.Close(), compressed.Close())
 }
 
-// describe picks a version, and finds the policy that held at it.
+// describe holds the history until ctx ends. It then picks a version, and finds the policy and the images that held at it.
 func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	caller, err := cluster.Ping(ctx)
 	if err != nil {
@@ -119,11 +122,11 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	if caller.Cluster == "" {
 		return nil, errors.New("this gateway is of the first release, and would not give this program its messages: take the backup with the program that it runs")
 	}
-	origins, err := Origins(ctx, cluster)
+	oldest, err := holdHistory(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	images, err := describeImages(ctx, cluster)
+	origins, err := Origins(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -136,6 +139,15 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 		if err != nil {
 			return nil, err
 		}
+		images, err := describeImages(ctx, cluster, head)
+		if errors.Is(err, client.ErrNotFound) {
+			if now, _ := cluster.Head(ctx); now > head { // the image may be newer than the version
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
 		if policy.Version <= head {
 			tenants, err := cluster.Tenants(ctx)
 			var hadSecrets []string
@@ -145,9 +157,20 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 				}
 				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
-			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, policy}, err
+			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, policy, oldest}, err
 		}
 	}
+}
+
+func holdHistory(ctx context.Context, cluster *client.Client) (oldest *uint64, err error) {
+	if oldest, err = cluster.HoldHistory(ctx); oldest != nil || err != nil {
+		return oldest, err
+	}
+	status, err := cluster.Status(ctx)
+	if status.GetKeepVersions() > 0 {
+		err = errors.New("this gateway is of release 0.4, and cannot keep `retain` from freeing snapshots during a backup: upgrade it first, or run `branchyard retain all`")
+	}
+	return nil, err
 }
 
 // A writer keeps its first error.

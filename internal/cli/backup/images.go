@@ -14,10 +14,10 @@ import (
 // imagePartName is that of each entry which holds a part of an image.
 const imagePartName = "image-part"
 
-func describeImages(ctx context.Context, cluster *client.Client) (described []*api.AddImageRequest, err error) {
+func describeImages(ctx context.Context, cluster *client.Client, at uint64) (described []*api.AddImageRequest, err error) {
 	images, err := cluster.Images(ctx)
 	for _, named := range images {
-		manifest, err := cluster.ImageManifest(ctx, named.Digest)
+		manifest, err := cluster.ImageManifestAt(ctx, named.Digest, &at)
 		if err != nil {
 			return nil, fmt.Errorf("the image %q: %w", named.Name, err)
 		}
@@ -34,7 +34,7 @@ func (w *writer) putImages(ctx context.Context, cluster *client.Client, images [
 				if saved[string(hash)] {
 					continue
 				}
-				data, err := cluster.ImagePart(ctx, hash)
+				data, err := cluster.ImagePartAt(ctx, hash, &w.Version)
 				if err != nil {
 					return fmt.Errorf("the image %q: %w", named.Name, err)
 				}

@@ -19,7 +19,7 @@ const (
 	tenantRecord = "BRANCHYARD.tenant"
 )
 
-func (w *writer) putWork(ctx context.Context, cluster *client.Client, policy *api.Policy) error {
+func (w *writer) putWork(ctx context.Context, cluster *client.Client, policy *api.Policy, oldest *uint64) error {
 	err := cluster.BackUpQueue(ctx, w.Version, func(value *api.QueueValue) error {
 		records := map[string]string{keyRecord: value.Key}
 		w.put(&tar.Header{Name: queueName, Mode: 0o644, PAXRecords: records}, value.Value)
@@ -29,7 +29,7 @@ func (w *writer) putWork(ctx context.Context, cluster *client.Client, policy *ap
 	if err != nil {
 		return err
 	}
-	request := &api.BackupRequest{At: w.Version, Policy: policy.Text, PolicyVersion: policy.Version}
+	request := &api.BackupRequest{At: w.Version, Oldest: oldest, Policy: policy.Text, PolicyVersion: policy.Version}
 	return cluster.BackUpSnapshots(ctx, request, func(snapshot *api.SnapshotPart) error {
 		if snapshot.Unusable != "" {
 			note := fmt.Sprintf("snapshot %s is left out, since it can no longer land: %s", snapshot.Id, snapshot.Unusable)

@@ -21,7 +21,7 @@ func (l *Leader) decide(c *call) {
 	case *pb.Request_Heartbeat:
 		l.answer(c, l.nodes.heartbeat(kind.Heartbeat))
 	case *pb.Request_GetHead:
-		l.answer(c, &pb.Response{Error: l.nodes.wentBack(), Horizon: l.state.marks.Horizon})
+		l.answer(c, l.getHead(kind.GetHead))
 	case *pb.Request_GetChanges:
 		l.answer(c, &pb.Response{Changes: l.state.feed.after(kind.GetChanges.GetAfterIndex())})
 	case *pb.Request_GetRun:

@@ -20,13 +20,14 @@ func (d *draft) record() *pb.Record {
 }
 
 // finish hands the draft over, and begins the next. The state must have applied all its records.
-func (d *draft) finish(s *State) *Decided {
+func (d *draft) finish(s *State, stamp uint64) *Decided {
 	decided := &Decided{Replies: d.replies, Bytes: d.logged + recordBytes*len(d.records), commits: d.unsealed}
 	if len(d.records) > 0 {
-		s.closeBatch()
 		decided.Batch = &pb.Batch{
 			Records: d.records, Head: s.head, OldestLiveSerial: s.runs.oldestSerial(), Horizon: s.marks.Horizon,
+			Stamp: stamp, PreviousStamp: s.stamp,
 		}
+		s.closeBatch(stamp)
 	}
 	decided.index = s.index
 	*d = draft{records: another(d.records), replies: another(d.replies), unsealed: another(d.unsealed), slabs: d.slabs}

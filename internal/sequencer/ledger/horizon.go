@@ -31,6 +31,7 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 	s := l.state
 	keep := s.config.KeepVersions
 	if keep == 0 || keep >= s.head {
+		l.nodes.pins.unpinned = 0
 		return
 	}
 	horizon := min(s.head-keep, oldestFork)
@@ -39,8 +40,16 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 		horizon = min(horizon, marks.KeptForks[0].Fork)
 	}
 	marks.OldestPin = l.nodes.pins.oldest(horizon, l.clock)
-	if marks.OldestPin > 0 {
-		horizon = min(horizon, marks.OldestPin)
+	if marks.OldestPin != nil {
+		horizon = min(horizon, *marks.OldestPin)
 	}
 	marks.Horizon = max(marks.Horizon, horizon)
+}
+
+func (l *Leader) getHead(request *pb.GetHead) *pb.Response {
+	horizon := l.state.marks.Horizon
+	if request.GetPin() {
+		horizon = l.nodes.pins.pinRetained(horizon, l.clock)
+	}
+	return &pb.Response{Error: l.nodes.wentBack(), Horizon: horizon}
 }

@@ -61,7 +61,7 @@ func newNodeManager(t *term) *nodeManager {
 	config := t.state.config
 	nm := &nodeManager{
 		term: t, members: map[string]*member{}, moves: map[int]move{},
-		health: newNodeHealth(config), rollback: newRollback(config), pins: newPins(t.state.marks),
+		health: newNodeHealth(config), rollback: newRollback(t), pins: newPins(t.state.marks),
 		lastConfigTag: xxhash.Sum64String(fmt.Sprint(t.now.UnixNano(), t.state.index)),
 	}
 	for _, node := range config.Nodes {

@@ -14,6 +14,8 @@ const pinGrace = time.Minute
 // pins are the versions that exports, backups and verify are reading. Gateways report them in their heartbeats.
 type pins struct {
 	held map[uint64]pin // by the gateway's incarnation. Under zero is the oldest that the last leader logged.
+	// unpinned is where the horizon could be without them.
+	unpinned uint64
 
 	// Pins hold nothing below floor, which is where the horizon could have been at least limits.MaxTimeout ago.
 	floor, nextFloor uint64
@@ -31,24 +33,32 @@ func newPins(marks *pb.Marks) pins {
 	return p
 }
 
-// hear takes the oldest version that a gateway has pinned, or zero.
-func (p *pins) hear(incarnation, version uint64, now time.Duration) {
-	if version == 0 {
+// hear takes the oldest version that a gateway has pinned, if any.
+func (p *pins) hear(incarnation uint64, version *uint64, now time.Duration) {
+	if version == nil {
 		delete(p.held, incarnation)
 		return
 	}
-	p.held[incarnation] = pin{version, now}
+	p.held[incarnation] = pin{*version, now}
 }
 
-// oldest returns the oldest version to keep for readers, or zero. Unpinned is where the horizon could be without them.
-func (p *pins) oldest(unpinned uint64, now time.Duration) (version uint64) {
-	if now >= p.nextFloorAt {
+// pinRetained pins all the history that is kept for more than another reader's sake, and returns where that begins.
+// A pin of the horizon itself would be handed from each backup to the next, and nothing would ever be freed.
+func (p *pins) pinRetained(horizon uint64, now time.Duration) uint64 {
+	version := max(horizon, p.unpinned)
+	p.hear(^version, &version, now) // as from a gateway that then falls silent
+	return version
+}
+
+// oldest returns the oldest version to keep for readers, if any.
+func (p *pins) oldest(unpinned uint64, now time.Duration) (version *uint64) {
+	if p.unpinned = unpinned; now >= p.nextFloorAt {
 		p.floor, p.nextFloor, p.nextFloorAt = p.nextFloor, unpinned, now+limits.MaxTimeout
 	}
 	maps.DeleteFunc(p.held, func(_ uint64, held pin) bool { return now-held.heard > pinGrace })
 	for _, held := range p.held {
-		if kept := max(held.version, p.floor); version == 0 || kept < version {
-			version = kept
+		if kept := max(held.version, p.floor); version == nil || kept < *version {
+			version = &kept
 		}
 	}
 	return version

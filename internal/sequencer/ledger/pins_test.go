@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -18,7 +19,7 @@ func TestAPinOutlivesItsGatewayAndItsLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, Options{})
 			other := c.boot("other", roleGateway, 20)
-			c.boot("g", roleGateway, 21).PinnedVersion = 2
+			c.boot("g", roleGateway, 21).PinnedVersion = new(uint64(2))
 			for i := range 9 {
 				c.start(fmt.Sprint(i)).submit(nil).commits()
 			}
@@ -28,10 +29,10 @@ func TestAPinOutlivesItsGatewayAndItsLeader(t *testing.T) {
 			lose(c)
 			c.pass(pinGrace / 2)
 			same(t, c.follower.marks.Horizon, 2)
-			other.PinnedVersion = 4
+			other.PinnedVersion = new(uint64(4))
 			c.pass(pinGrace)
 			same(t, c.follower.marks.Horizon, 4)
-			other.PinnedVersion = 0
+			other.PinnedVersion = nil
 			c.pass(2 * time.Second)
 			same(t, c.follower.marks.Horizon, 8)
 		})
@@ -42,7 +43,46 @@ func TestNobodyPinsAVersionForEver(t *testing.T) {
 	p := newPins(&pb.Marks{})
 	for day, want := range []uint64{5, 5, 100, 200} {
 		now := time.Duration(day) * limits.MaxTimeout
-		p.hear(uint64(1+day), 5, now)
-		same(t, p.oldest(uint64(day)*100, now), want)
+		p.hear(uint64(1+day), new(uint64(5)), now)
+		same(t, *p.oldest(uint64(day)*100, now), want)
 	}
+}
+
+func (c *cluster) commitSome(count int) {
+	for range count {
+		c.start(fmt.Sprint("v", c.follower.head)).submit(nil).commits()
+	}
+	c.pass(3 * time.Second)
+}
+
+func TestKeptChangesInheritTheirRunsPin(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.configure(&pb.Configure{KeepVersions: new(uint64(3))}).ok()
+	c.commitSome(5)
+	a := c.start("a")
+	same(t, a.amend(&pb.Amend{PinnedVersion: new(uint64(1))}).ok().Horizon, 2) // too late for that one
+	c.commitSome(9)
+	kept := &pb.Body{Size: 1, Inline: []byte("k"), Sha256: make([]byte, 32)}
+	finish := &pb.Finish{Receipt: &api.Receipt{Outcome: api.Aborted, Fork: 14}, KeptChanges: kept}
+	a.call(&pb.Request{Call: &pb.Request_Finish{Finish: finish}}).is(pb.Response_ENDED)
+	c.commitSome(3)
+	same(t, c.follower.marks.Horizon, 2)
+	c.commitSome(1)
+	same(t, c.follower.marks.Horizon, 15)
+}
+
+func TestBackupsHoldWhatIsRetainedAndNotEachOthersPins(t *testing.T) {
+	c := newCluster(t, Options{})
+	begin := func() uint64 {
+		return c.send(&pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{Pin: true}}}).ok().Horizon
+	}
+	same(t, begin(), 0)
+	c.configure(&pb.Configure{KeepVersions: new(uint64(3))}).ok()
+	c.commitSome(9)
+	c.pass(pinGrace / 2)
+	same(t, c.follower.marks.Horizon, 0)
+	same(t, begin(), 6)
+	c.commitSome(9)
+	c.pass(pinGrace / 2)
+	same(t, c.follower.marks.Horizon, 6)
 }

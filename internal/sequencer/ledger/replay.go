@@ -12,6 +12,7 @@ import (
 type Replay struct {
 	index uint64
 	head  uint64
+	stamp uint64
 	steps []step
 }
 
@@ -37,7 +38,7 @@ func NewReplay(index uint64, batch *pb.Batch) Replay {
 			room = next.effects.changed[len(next.effects.changed):]
 		}
 	}
-	return Replay{index, batch.Head, steps}
+	return Replay{index, batch.Head, batch.Stamp, steps}
 }
 
 // Replay applies a batch, and leaves the index behind: see HandOver. It panics if the batch does not follow from the state.
@@ -59,7 +60,7 @@ func (s *State) Replay(replay Replay) {
 	if s.head != replay.head {
 		panic(fmt.Sprintf("ledger: batch %d ends at version %d, but the state is at %d", replay.index, replay.head, s.head))
 	}
-	s.closeBatch()
+	s.closeBatch(replay.stamp)
 }
 
 // Apply is Replay and the indexing that follows it, all on the caller's thread.

@@ -10,24 +10,56 @@ import (
 
 // A log that has gone back
 //
-// Other voters keep an old disk from counting. A lone sequencer has none, and an operator can overrule them. The stores are
-// then the only witnesses: one that has applied a version beyond the head has followed a log which this is not. They would
-// take the next commits for ones that they have, so none is made, and no shard is moved or dropped.
+// Other voters keep an old disk from counting. A lone sequencer has none, an operator can overrule them, and all of them
+// may be old. The stores are then the only witnesses: one that has applied a batch which this log lacks has followed
+// another. While there is such a store no commit is made, and no shard is moved or dropped.
 // A leader that has been deposed sees the same, and none of its answers is sent.
+//
+// This log may grow past the other's end, so batches are told apart by their stamps. A store checks that each follows
+// the last that it applied, and the leader knows those from the last before its term.
 
 type rollback struct {
 	ahead map[string]uint64 // the versions of such stores
-	// unheard holds a lone sequencer's commits until a store has had its say.
+	// unheard holds commits until the stores have had their say.
 	unheard bool
+	alone   bool
+	agreed  map[replicaOf]bool
 	held    []*call
 }
 
-func newRollback(config *pb.Config) rollback {
-	count := map[string]int{}
-	for _, node := range config.Nodes {
-		count[node.Role]++
+type replicaOf struct {
+	shard int
+	store string
+}
+
+func newRollback(t *term) rollback {
+	sequencers := 0
+	for _, node := range t.state.config.Nodes {
+		if node.Role == roleSequencer {
+			sequencers++
+		}
 	}
-	return rollback{ahead: map[string]uint64{}, unheard: count[roleSequencer] == 1 && count[roleStore] > 0}
+	alone := sequencers == 1
+	return rollback{ahead: map[string]uint64{}, unheard: alone || t.options.FromDisk, alone: alone, agreed: map[replicaOf]bool{}}
+}
+
+// stamps numbers a term's batches, from a start that no other term has.
+type stamps struct {
+	start uint64
+	// Of the last batch before the term. Its stamp is 0 if release 0.4 logged it, or wrote the snapshot that ends with it.
+	priorIndex, prior uint64
+}
+
+// isForeign reports whether a shard has applied anything that this log lacks.
+func (t *term) isForeign(shard *pb.ShardProgress) bool {
+	s, st := t.state, t.stamps
+	if shard.GetDiverged() || shard.GetAppliedVersion() > s.head || shard.GetAppliedIndex() >= s.applying {
+		return true
+	}
+	if shard.GetStamp() == 0 || st.prior == 0 || shard.AppliedIndex < st.priorIndex {
+		return false
+	}
+	return shard.Stamp != st.prior && shard.Stamp-st.start > s.index
 }
 
 // hearStore takes a store's heartbeat, whether or not that will be accepted.
@@ -35,20 +67,47 @@ func (nm *nodeManager) hearStore(beat *pb.Heartbeat) {
 	b, name := &nm.rollback, beat.Node.Name
 	delete(b.ahead, name)
 	for _, shard := range beat.Shards {
-		if shard.GetAppliedVersion() > max(nm.state.head, b.ahead[name]) {
-			b.ahead[name] = shard.AppliedVersion
+		switch {
+		case nm.isForeign(shard):
+			b.ahead[name] = max(b.ahead[name], shard.AppliedVersion)
+		case b.unheard && (shard.GetAppliedIndex() >= nm.stamps.priorIndex || beat.DiskLow): // a full one may get no further
+			b.agreed[replicaOf{int(shard.GetShard()), name}] = true
 		}
 	}
-	if b.ahead[name] > 0 {
+	if _, ahead := b.ahead[name]; ahead {
 		beat.Ready, beat.Note = false, nm.wentBack()
 	}
-	if len(beat.Shards) == 0 { // it may have yet to open its disk
-		return
+	if down := nm.awaitWitnesses(); down != "" && beat.Note == "" {
+		beat.Note = fmt.Sprintf("runs wait for %s, which may know that the sequencer's disk is an old copy", down)
+	}
+}
+
+// awaitWitnesses ends the hold once every majority of each shard's replicas has one that agrees, or any store is ahead.
+// Several voters vouch for each other, and so wait for no store that is down. It returns such a store that it waits for.
+func (nm *nodeManager) awaitWitnesses() (down string) {
+	b := &nm.rollback
+	if !b.unheard {
+		return ""
+	}
+	for i, shard := range nm.state.config.Shards {
+		silent := 0
+		for _, store := range shard.Replicas {
+			if lost := nm.state.nodes[store].GetLost(); b.agreed[replicaOf{i, store}] || lost && !b.alone {
+				continue
+			} else if lost {
+				down = store
+			}
+			silent++
+		}
+		if silent > len(shard.Replicas)/2 && len(b.ahead) == 0 {
+			return down
+		}
 	}
 	for _, c := range b.held {
 		nm.enqueue(Call{c, place{lane: c.request.Tenant, work: 1}}) // it has paid already
 	}
-	b.unheard, b.held = false, nil
+	b.unheard, b.agreed, b.held = false, nil, nil
+	return ""
 }
 
 // wentBack says why the log cannot be added to, or returns "".
@@ -57,8 +116,8 @@ func (nm *nodeManager) wentBack() string {
 		return ""
 	}
 	store := slices.Min(slices.Collect(maps.Keys(nm.rollback.ahead)))
-	return fmt.Sprintf("the sequencers' log ends at version %d, and %s has version %d: put their newest disks back, or restore a backup to a new cluster",
-		nm.state.head, store, nm.rollback.ahead[store])
+	return fmt.Sprintf("the sequencers' log ends at version %d, and %s has version %d, with entries that this log lacks: "+
+		"put their newest disks back, or restore a backup to a new cluster", nm.state.head, store, nm.rollback.ahead[store])
 }
 
 // keptFromLog holds or refuses a call that would start a run or commit, while the log is in doubt.
@@ -68,6 +127,7 @@ func (nm *nodeManager) keptFromLog(c *call) bool {
 		return false
 	case b.unheard:
 		b.held = append(b.held, c)
+		nm.awaitWitnesses()
 	default:
 		nm.answer(c, &pb.Response{Status: pb.Response_INVALID, Error: nm.wentBack()})
 	}

@@ -43,7 +43,7 @@ func (s *State) SortedSnapshot() io.WriterTo { return s.snapshot(math.MaxInt) }
 
 func (s *State) snapshot(sortedItems int) *snapshot {
 	header := &pb.LedgerSnapshot{
-		Index: s.index, DataIndex: s.dataIndex, Head: s.head, NextSerial: s.runs.nextSerial,
+		Index: s.index, Stamp: s.stamp, DataIndex: s.dataIndex, Head: s.head, NextSerial: s.runs.nextSerial,
 		Marks: s.marks, Config: s.config, Removed: s.config.Trust.GetRemoved(), Fenced: s.fenced,
 	}
 	for _, settings := range s.config.Tenants {
@@ -140,7 +140,7 @@ func Restore(r io.Reader) (*State, error) {
 	}
 	s := newState(header.Config)
 	s.index, s.dataIndex, s.head, s.newest = header.Index, header.DataIndex, header.Head, &pb.Commit{Hash: header.Hash}
-	s.fenced = header.Fenced
+	s.fenced, s.stamp = header.Fenced, header.Stamp
 	s.applyMarks(header.Marks)
 	for _, totals := range header.Totals {
 		if t := s.tenants[totals.Tenant]; t != nil {

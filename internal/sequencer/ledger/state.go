@@ -18,6 +18,7 @@ import (
 // State is what the log determines. It is not safe for concurrent use.
 type State struct {
 	index     uint64 // of the last batch
+	stamp     uint64 // of the same
 	dataIndex uint64 // of the last batch that stores need
 	head      uint64
 	newest    *pb.Commit // for its hash, which a leader's has only once it is sealed
@@ -120,8 +121,8 @@ func (s *State) apply(record *pb.Record) {
 	}
 }
 
-func (s *State) closeBatch() {
-	s.index = s.applying
+func (s *State) closeBatch(stamp uint64) {
+	s.index, s.stamp = s.applying, stamp
 	s.feed.seal(s.index, s.head)
 	if s.hasData {
 		s.dataIndex, s.hasData = s.index, false

@@ -20,6 +20,7 @@ type term struct {
 	intake  intake
 	draft   draft
 	winners winners
+	stamps  stamps
 
 	importTurn importTurn
 

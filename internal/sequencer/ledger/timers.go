@@ -30,6 +30,7 @@ func (l *Leader) runTimers() {
 	l.scheduler.parking.Tick(l.clock, l.scheduler.slowCommits())
 	l.scheduler.balanceShares()
 	l.nodes.expireLeases()
+	l.nodes.awaitWitnesses()
 	if elapsed := l.clock - l.state.swept; elapsed >= sweepPeriod {
 		l.state.swept, l.nodes.use, l.draft.slabs = l.clock, nil, slabs{}
 		l.logMarks(l.runs.sweepRuns())

@@ -44,6 +44,9 @@ func (r *Replica) Apply(feed *Feed) (missing []*pb.Piece, err error) {
 	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	if err := r.checkFollows(feed); err != nil {
+		return nil, err
+	}
 	for more := true; more && len(missing) == 0 && err == nil; {
 		a := r.newApplier(feed)
 		more, missing, err = a.run(feed)
@@ -217,7 +220,7 @@ func (a *applier) applyEntry(entry feedEntry) (chunked bool, err error) {
 	}
 	for number, s := range a.targets {
 		if at := a.moved[number]; s != nil {
-			at.index, at.version = entry.index, max(at.version, entry.batch.Head)
+			at.index, at.stamp, at.version = entry.index, entry.batch.Stamp, max(at.version, entry.batch.Head)
 			at.horizon, at.oldestLive = max(at.horizon, entry.batch.Horizon), max(at.oldestLive, entry.batch.OldestLiveSerial)
 		}
 	}

@@ -97,11 +97,34 @@ func (a *audit) visitEnd(key, value []byte) (err error) {
 	end := &pb.End{}
 	if err := end.UnmarshalVT(value); err != nil {
 		return err
-	} else if !storeapi.Audited(end, end.Receipt.GetOutcome() == api.Committed, a.request.Base, a.request.Version) {
-		return nil
-	} else if key[tablePrefix-1] == tableHistory {
-		return a.add(&pb.AuditRow{Kind: pb.AuditRow_HISTORY, Name: strconv.FormatUint(end.Serial, 10), Version: end.Head, Sha256: storeapi.Sum(value)}, nil)
 	}
+	audited := storeapi.Audited(end, end.Receipt.GetOutcome() == api.Committed, a.request.Base, a.request.Version)
+	row := &pb.AuditRow{Kind: pb.AuditRow_RECEIPT, Name: string(key[tablePrefix:]), Version: end.Head}
+	switch inHistory := key[tablePrefix-1] == tableHistory; {
+	case audited && inHistory:
+		return a.add(&pb.AuditRow{Kind: pb.AuditRow_HISTORY, Name: strconv.FormatUint(end.Serial, 10), Version: end.Head, Sha256: storeapi.Sum(value)}, nil)
+	case audited:
+		err = a.readBodies(end)
+		row.Sha256 = storeapi.SumOf(end)
+		return a.add(row, err)
+	case inHistory || end.Head > a.request.Version:
+		return nil
+	}
+	// The replay does not cover this receipt, so it gets a row only if a body that must be kept is damaged.
+	damage := a.readBodies(end)
+	if damage == nil {
+		return nil
+	}
+	if end.Head < a.shard.at.Load().horizon {
+		if pinned, err := a.isPinned(a.shard, end); !pinned {
+			return err
+		}
+	}
+	return a.add(row, damage)
+}
+
+// readBodies checks a run's output and kept changes, and drops their inline bytes.
+func (a *audit) readBodies(end *pb.End) (err error) {
 	for _, body := range []*pb.Body{end.Output, end.KeptChanges} {
 		if body.GetSize() > 0 && err == nil {
 			var sum []byte
@@ -111,7 +134,7 @@ func (a *audit) visitEnd(key, value []byte) (err error) {
 		}
 		dropInline(body)
 	}
-	return a.add(&pb.AuditRow{Kind: pb.AuditRow_RECEIPT, Name: string(key[tablePrefix:]), Version: end.Head, Sha256: storeapi.SumOf(end)}, err)
+	return err
 }
 
 func (a *audit) visitName(key, value []byte) error {

@@ -32,3 +32,20 @@ func TestAnImagesPartOutlastsTheHorizonWhileItsKeyNamesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacedPartStaysUntilTheHorizonPassesItsReplacement(t *testing.T) {
+	log := storetest.NewLog(1)
+	d, key := newDisk(t, log), image.PartKey([]byte("hash"))
+	former := log.AddImagePart(key, bytes.Repeat([]byte("a"), 999)).Pieces()
+	log.AddFile("f", nil)
+	log.Horizon = log.Head()
+	ok(d.Stage(former))
+	ok(d.Stage(log.AddImagePart(key, bytes.Repeat([]byte("b"), 999)).Pieces()))
+	d.apply()
+	for range 3 {
+		d.tidy()
+	}
+	if len(must(d.Fetch(&pb.Pieces{Pieces: former})).Pieces) != 1 {
+		t.Error("the part that the key names at the horizon is gone")
+	}
+}

@@ -87,7 +87,7 @@ type Replica struct {
 }
 
 // A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.
-type position struct{ index, version, horizon, oldestLive, collected, tenure uint64 }
+type position struct{ index, version, horizon, oldestLive, collected, stamp, tenure uint64 }
 
 // sameTenure reports whether the shard has been held ever since an earlier position. Whatever reads or writes its
 // rows in more than one step must ask, since those of a shard that came back are not the ones that it began with.
@@ -98,11 +98,12 @@ func (p *position) sameTenure(earlier *position) bool {
 func (p position) state(shard uint32) *pb.ShardState {
 	return &pb.ShardState{
 		Shard: shard, Index: p.index, Version: p.version, Horizon: p.horizon, OldestLiveSerial: p.oldestLive, Collected: p.collected,
+		Stamp: p.stamp,
 	}
 }
 
 func positionOf(s *pb.ShardState) position {
-	return position{index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected}
+	return position{index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected, stamp: s.Stamp}
 }
 
 // A shard is what memory holds of one shard. Only the holder of Replica.writing changes its position.
@@ -113,7 +114,9 @@ type shard struct {
 	// settled is a position up to which Pebble has every row. It is the one that is saved.
 	settled atomic.Pointer[position]
 	durable atomic.Uint64
-	drops   uint64 // guarded by Replica.writing
+	// divergedAt is a position that the next batch did not follow.
+	divergedAt atomic.Pointer[position]
+	drops      uint64 // guarded by Replica.writing
 
 	deferred deferred
 	receipts receipts
@@ -218,7 +221,10 @@ func (r *Replica) Progress() []*pb.ShardProgress {
 	var all []*pb.ShardProgress
 	for _, s := range r.shards {
 		if at := s.at.Load(); at != nil {
-			all = append(all, &pb.ShardProgress{Shard: s.number, AppliedIndex: at.index, AppliedVersion: at.version, DurableIndex: s.durable.Load()})
+			all = append(all, &pb.ShardProgress{
+				Shard: s.number, AppliedIndex: at.index, AppliedVersion: at.version, DurableIndex: s.durable.Load(),
+				Stamp: at.stamp, Diverged: s.hasDiverged(at),
+			})
 		}
 	}
 	return all

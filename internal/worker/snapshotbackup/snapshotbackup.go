@@ -36,6 +36,7 @@ type Converter struct {
 }
 
 // Export visits, by id, each snapshot that existed at the request's version and whose family had not landed.
+// It passes over those that have been collected, so the caller must see that the horizon stays where it was.
 func (c Converter) Export(
 	ctx context.Context, stores *storeclient.Client, tenants []*api.Tenant, index uint64,
 	request *api.BackupRequest, visit func(*api.SnapshotPart) error,
@@ -66,9 +67,7 @@ func (c Converter) Export(
 			}
 		}
 	}
-	// Only a snapshot may have been collected meanwhile, and not the backup's version.
-	_, _, err = at.ContextGet(ctx, lifecycle.SnapshotPrefix)
-	return err
+	return nil
 }
 
 func (w *world) export(ctx context.Context, id string, visit func(*api.SnapshotPart) error) error {

@@ -33,7 +33,10 @@ type Batch struct {
 	// Every run with a lower serial has ended, so whatever it staged and did not use is garbage.
 	OldestLiveSerial uint64 `protobuf:"varint,3,opt,name=oldest_live_serial,json=oldestLiveSerial,proto3" json:"oldest_live_serial,omitempty"`
 	// Snapshots below this version may be collected. It never passes a live branch.
-	Horizon       uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// No batch of another log has the same stamp, even if that log began as this one. Release 0.4 sets neither.
+	Stamp         uint64 `protobuf:"fixed64,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	PreviousStamp uint64 `protobuf:"fixed64,6,opt,name=previous_stamp,json=previousStamp,proto3" json:"previous_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +95,20 @@ func (x *Batch) GetOldestLiveSerial() uint64 {
 func (x *Batch) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Batch) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Batch) GetPreviousStamp() uint64 {
+	if x != nil {
+		return x.PreviousStamp
 	}
 	return 0
 }
@@ -1030,8 +1047,8 @@ type Marks struct {
 	OldestFork uint64 `protobuf:"varint,5,opt,name=oldest_fork,json=oldestFork,proto3" json:"oldest_fork,omitempty"`
 	// Kept changes are read against their fork, so that stays until they are collected. Both fields rise along the list.
 	KeptForks []*KeptFork `protobuf:"bytes,6,rep,name=kept_forks,json=keptForks,proto3" json:"kept_forks,omitempty"`
-	// The oldest version that a long read was using, for the next leader. Zero means none.
-	OldestPin     uint64 `protobuf:"varint,90,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
+	// The oldest version that a long read was using, for the next leader.
+	OldestPin     *uint64 `protobuf:"varint,90,opt,name=oldest_pin,json=oldestPin,proto3,oneof" json:"oldest_pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,8 +1126,8 @@ func (x *Marks) GetKeptForks() []*KeptFork {
 }
 
 func (x *Marks) GetOldestPin() uint64 {
-	if x != nil {
-		return x.OldestPin
+	if x != nil && x.OldestPin != nil {
+		return *x.OldestPin
 	}
 	return 0
 }
@@ -1356,8 +1373,10 @@ type LedgerSnapshot struct {
 	Config     *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
 	Totals     []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
 	// The names of removed nodes. Release 0.3 has them only here, and not in the configuration.
-	Removed       []string  `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
-	Fenced        []*Fenced `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
+	Removed []string  `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
+	Fenced  []*Fenced `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
+	// That of the last batch.
+	Stamp         uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1479,13 @@ func (x *LedgerSnapshot) GetFenced() []*Fenced {
 		return x.Fenced
 	}
 	return nil
+}
+
+func (x *LedgerSnapshot) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // RunSnapshot is one live run in a snapshot.
@@ -1816,12 +1842,14 @@ var File_branchyard_cluster_log_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\x99\x01\n" +
+	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xd6\x01\n" +
 	"\x05Batch\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.branchyard.cluster.RecordR\arecords\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12,\n" +
 	"\x12oldest_live_serial\x18\x03 \x01(\x04R\x10oldestLiveSerial\x12\x18\n" +
-	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\xb0\x05\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x14\n" +
+	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\x12%\n" +
+	"\x0eprevious_stamp\x18\x06 \x01(\x06R\rpreviousStamp\"\xb0\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.branchyard.cluster.EndH\x00R\x03end\x121\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x19.branchyard.cluster.ChunkH\x00R\x05chunk\x12:\n" +
@@ -1899,7 +1927,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\x99\x02\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xad\x02\n" +
 	"\x05Marks\x12+\n" +
 	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
 	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
@@ -1908,9 +1936,10 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\voldest_fork\x18\x05 \x01(\x04R\n" +
 	"oldestFork\x12;\n" +
 	"\n" +
-	"kept_forks\x18\x06 \x03(\v2\x1c.branchyard.cluster.KeptForkR\tkeptForks\x12\x1d\n" +
+	"kept_forks\x18\x06 \x03(\v2\x1c.branchyard.cluster.KeptForkR\tkeptForks\x12\"\n" +
 	"\n" +
-	"oldest_pin\x18Z \x01(\x04R\toldestPin\"2\n" +
+	"oldest_pin\x18Z \x01(\x04H\x00R\toldestPin\x88\x01\x01B\r\n" +
+	"\v_oldest_pin\"2\n" +
 	"\bKeptFork\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xb6\x03\n" +
@@ -1931,7 +1960,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06Fenced\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf6\x04\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x8c\x05\n" +
 	"\x0eLedgerSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -1945,7 +1974,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12\x18\n" +
 	"\aremoved\x18\n" +
 	" \x03(\tR\aremoved\x122\n" +
-	"\x06fenced\x18\x1e \x03(\v2\x1a.branchyard.cluster.FencedR\x06fenced\x1a\xaf\x01\n" +
+	"\x06fenced\x18\x1e \x03(\v2\x1a.branchyard.cluster.FencedR\x06fenced\x12\x14\n" +
+	"\x05stamp\x18\v \x01(\x06R\x05stamp\x1a\xaf\x01\n" +
 	"\fTenantTotals\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
@@ -2083,6 +2113,7 @@ func file_branchyard_cluster_log_proto_init() {
 		(*Record_Restarted)(nil),
 	}
 	file_branchyard_cluster_log_proto_msgTypes[2].OneofWrappers = []any{}
+	file_branchyard_cluster_log_proto_msgTypes[9].OneofWrappers = []any{}
 	file_branchyard_cluster_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -30,6 +30,8 @@ func (m *Batch) CloneVT() *Batch {
 	r.Head = m.Head
 	r.OldestLiveSerial = m.OldestLiveSerial
 	r.Horizon = m.Horizon
+	r.Stamp = m.Stamp
+	r.PreviousStamp = m.PreviousStamp
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -372,13 +374,16 @@ func (m *Marks) CloneVT() *Marks {
 	r.DurableIndex = m.DurableIndex
 	r.Horizon = m.Horizon
 	r.OldestFork = m.OldestFork
-	r.OldestPin = m.OldestPin
 	if rhs := m.KeptForks; rhs != nil {
 		tmpContainer := make([]*KeptFork, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.KeptForks = tmpContainer
+	}
+	if rhs := m.OldestPin; rhs != nil {
+		tmpVal := *rhs
+		r.OldestPin = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -536,6 +541,7 @@ func (m *LedgerSnapshot) CloneVT() *LedgerSnapshot {
 	r.NextSerial = m.NextSerial
 	r.Marks = m.Marks.CloneVT()
 	r.Config = m.Config.CloneVT()
+	r.Stamp = m.Stamp
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -695,6 +701,12 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.Horizon != that.Horizon {
+		return false
+	}
+	if this.Stamp != that.Stamp {
+		return false
+	}
+	if this.PreviousStamp != that.PreviousStamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1369,7 +1381,7 @@ func (this *Marks) EqualVT(that *Marks) bool {
 			}
 		}
 	}
-	if this.OldestPin != that.OldestPin {
+	if p, q := this.OldestPin, that.OldestPin; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1618,6 +1630,9 @@ func (this *LedgerSnapshot) EqualVT(that *LedgerSnapshot) bool {
 			return false
 		}
 	}
+	if this.Stamp != that.Stamp {
+		return false
+	}
 	if len(this.Fenced) != len(that.Fenced) {
 		return false
 	}
@@ -1828,6 +1843,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousStamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousStamp))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Horizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Horizon))
@@ -2862,8 +2889,8 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OldestPin != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestPin))
+	if m.OldestPin != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OldestPin))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -3309,6 +3336,12 @@ func (m *LedgerSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x59
+	}
 	if len(m.Removed) > 0 {
 		for iNdEx := len(m.Removed) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Removed[iNdEx])
@@ -3647,6 +3680,12 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.Horizon != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Horizon))
+	}
+	if m.Stamp != 0 {
+		n += 9
+	}
+	if m.PreviousStamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4101,8 +4140,8 @@ func (m *Marks) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.OldestPin != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestPin))
+	if m.OldestPin != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OldestPin))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4293,6 +4332,9 @@ func (m *LedgerSnapshot) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Stamp != 0 {
+		n += 9
 	}
 	if len(m.Fenced) > 0 {
 		for _, e := range m.Fenced {
@@ -4522,6 +4564,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStamp", wireType)
+			}
+			m.PreviousStamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousStamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6761,7 +6823,7 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestPin", wireType)
 			}
-			m.OldestPin = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6771,11 +6833,12 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestPin |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.OldestPin = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7873,6 +7936,16 @@ func (m *LedgerSnapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Removed = append(m.Removed, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
@@ -8819,6 +8892,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStamp", wireType)
+			}
+			m.PreviousStamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousStamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11090,7 +11183,7 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestPin", wireType)
 			}
-			m.OldestPin = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11100,11 +11193,12 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestPin |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.OldestPin = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12215,6 +12309,16 @@ func (m *LedgerSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Removed = append(m.Removed, stringValue)
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)

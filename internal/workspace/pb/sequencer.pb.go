@@ -658,7 +658,7 @@ type Response struct {
 	Stall string `protobuf:"bytes,90,opt,name=stall,proto3" json:"stall,omitempty"`
 	// Answers AwaitLoss with the worker that lost the run.
 	LostWorker string `protobuf:"bytes,91,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
-	// Answers GetHead with the oldest version that can be read.
+	// Answers GetHead and Amend with the oldest version that can be read.
 	Horizon uint64 `protobuf:"varint,92,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
 	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -2410,8 +2410,8 @@ type Heartbeat struct {
 	ShardsEpoch uint64 `protobuf:"varint,31,opt,name=shards_epoch,json=shardsEpoch,proto3" json:"shards_epoch,omitempty"`
 	// A worker's tenants that have had work or have some waiting.
 	Demands []*Demand `protobuf:"bytes,25,rep,name=demands,proto3" json:"demands,omitempty"`
-	// The oldest version that a gateway is exporting or verifying, which is kept meanwhile. Zero means none.
-	PinnedVersion uint64 `protobuf:"varint,60,opt,name=pinned_version,json=pinnedVersion,proto3" json:"pinned_version,omitempty"`
+	// The oldest version that a gateway is exporting or verifying, which is kept meanwhile.
+	PinnedVersion *uint64 `protobuf:"varint,60,opt,name=pinned_version,json=pinnedVersion,proto3,oneof" json:"pinned_version,omitempty"`
 	// A worker has runs, and cannot reach its stores or its disk.
 	Stuck bool `protobuf:"varint,61,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// The process has been told to stop, and is finishing its work.
@@ -2548,8 +2548,8 @@ func (x *Heartbeat) GetDemands() []*Demand {
 }
 
 func (x *Heartbeat) GetPinnedVersion() uint64 {
-	if x != nil {
-		return x.PinnedVersion
+	if x != nil && x.PinnedVersion != nil {
+		return *x.PinnedVersion
 	}
 	return 0
 }
@@ -2669,7 +2669,11 @@ type ShardProgress struct {
 	// Set while the replica makes headway in copying the shard and then catching up. It needs the log after this index.
 	CopiedIndex uint64 `protobuf:"varint,5,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	// Rises with work that the durable index does not show yet, such as copying rows and fetching bodies.
-	Steps         uint64 `protobuf:"varint,6,opt,name=steps,proto3" json:"steps,omitempty"`
+	Steps uint64 `protobuf:"varint,6,opt,name=steps,proto3" json:"steps,omitempty"`
+	// That of the last Batch applied.
+	Stamp uint64 `protobuf:"fixed64,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The next batch follows another one than that, so the shard goes no further.
+	Diverged      bool `protobuf:"varint,8,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2744,6 +2748,20 @@ func (x *ShardProgress) GetSteps() uint64 {
 		return x.Steps
 	}
 	return 0
+}
+
+func (x *ShardProgress) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *ShardProgress) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
 }
 
 // TenantUse holds running totals and current counts.
@@ -2849,7 +2867,9 @@ func (x *TenantUse) GetCommitLag() float32 {
 }
 
 type GetHead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keep the history that is retained or in use, for a minute. The answer's horizon is where that begins.
+	Pin           bool `protobuf:"varint,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2882,6 +2902,13 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
 	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetHead) GetPin() bool {
+	if x != nil {
+		return x.Pin
+	}
+	return false
 }
 
 // GetRun answers OK with the live run, or ENDED if the id is not live.
@@ -3503,7 +3530,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xfb\x04\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x93\x05\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -3518,27 +3545,30 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	" \x01(\bR\bwholeUse\x12\x1a\n" +
 	"\breplaces\x18\x1e \x01(\x06R\breplaces\x12!\n" +
 	"\fshards_epoch\x18\x1f \x01(\x04R\vshardsEpoch\x124\n" +
-	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\x12%\n" +
-	"\x0epinned_version\x18< \x01(\x04R\rpinnedVersion\x12\x14\n" +
+	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\x12*\n" +
+	"\x0epinned_version\x18< \x01(\x04H\x00R\rpinnedVersion\x88\x01\x01\x12\x14\n" +
 	"\x05stuck\x18= \x01(\bR\x05stuck\x12\x1a\n" +
 	"\bstopping\x18( \x01(\bR\bstopping\x12\x18\n" +
 	"\aproblem\x18Z \x01(\tR\aproblem\x12\x1e\n" +
 	"\n" +
 	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12\x1a\n" +
-	"\bin_doubt\x18\xe6\x01 \x01(\bR\ainDoubt\"{\n" +
+	"\bin_doubt\x18\xe6\x01 \x01(\bR\ainDoubtB\x11\n" +
+	"\x0f_pinned_version\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +
 	"\n" +
 	"waiting_us\x18\x03 \x01(\x03R\twaitingUs\x12!\n" +
-	"\fwaiting_runs\x18\x04 \x01(\rR\vwaitingRuns\"\xd1\x01\n" +
+	"\fwaiting_runs\x18\x04 \x01(\rR\vwaitingRuns\"\x83\x02\n" +
 	"\rShardProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12#\n" +
 	"\rdurable_index\x18\x04 \x01(\x04R\fdurableIndex\x12!\n" +
 	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\x12\x14\n" +
-	"\x05steps\x18\x06 \x01(\x04R\x05steps\"\xe7\x01\n" +
+	"\x05steps\x18\x06 \x01(\x04R\x05steps\x12\x14\n" +
+	"\x05stamp\x18\a \x01(\x06R\x05stamp\x12\x1a\n" +
+	"\bdiverged\x18\b \x01(\bR\bdiverged\"\xe7\x01\n" +
 	"\tTenantUse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x15\n" +
 	"\x06cpu_us\x18\x02 \x01(\x04R\x05cpuUs\x12\x18\n" +
@@ -3549,8 +3579,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tlive_runs\x18\x06 \x01(\rR\bliveRuns\x12\x18\n" +
 	"\arefused\x18\a \x01(\x04R\arefused\x12\x1d\n" +
 	"\n" +
-	"commit_lag\x18\x0f \x01(\x02R\tcommitLagJ\x04\b\x0e\x10\x0f\"\t\n" +
-	"\aGetHead\".\n" +
+	"commit_lag\x18\x0f \x01(\x02R\tcommitLagJ\x04\b\x0e\x10\x0f\"\x1b\n" +
+	"\aGetHead\x12\x10\n" +
+	"\x03pin\x18\x01 \x01(\bR\x03pin\".\n" +
 	"\x06GetRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"5\n" +
@@ -3745,6 +3776,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_GetChanges)(nil),
 	}
 	file_branchyard_cluster_sequencer_proto_msgTypes[11].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[21].OneofWrappers = []any{}
 	file_branchyard_cluster_sequencer_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

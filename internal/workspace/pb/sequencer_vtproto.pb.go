@@ -830,7 +830,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.WholeUse = m.WholeUse
 	r.Replaces = m.Replaces
 	r.ShardsEpoch = m.ShardsEpoch
-	r.PinnedVersion = m.PinnedVersion
 	r.Stuck = m.Stuck
 	r.Stopping = m.Stopping
 	r.Problem = m.Problem
@@ -856,6 +855,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Demands = tmpContainer
+	}
+	if rhs := m.PinnedVersion; rhs != nil {
+		tmpVal := *rhs
+		r.PinnedVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -899,6 +902,8 @@ func (m *ShardProgress) CloneVT() *ShardProgress {
 	r.DurableIndex = m.DurableIndex
 	r.CopiedIndex = m.CopiedIndex
 	r.Steps = m.Steps
+	r.Stamp = m.Stamp
+	r.Diverged = m.Diverged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -939,6 +944,7 @@ func (m *GetHead) CloneVT() *GetHead {
 		return (*GetHead)(nil)
 	}
 	r := new(GetHead)
+	r.Pin = m.Pin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2637,7 +2643,7 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.Stopping != that.Stopping {
 		return false
 	}
-	if this.PinnedVersion != that.PinnedVersion {
+	if p, q := this.PinnedVersion, that.PinnedVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.Stuck != that.Stuck {
@@ -2714,6 +2720,12 @@ func (this *ShardProgress) EqualVT(that *ShardProgress) bool {
 	if this.Steps != that.Steps {
 		return false
 	}
+	if this.Stamp != that.Stamp {
+		return false
+	}
+	if this.Diverged != that.Diverged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2768,6 +2780,9 @@ func (this *GetHead) EqualVT(that *GetHead) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Pin != that.Pin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5399,8 +5414,8 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.PinnedVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedVersion))
+	if m.PinnedVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedVersion))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -5626,6 +5641,22 @@ func (m *ShardProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Diverged {
+		i--
+		if m.Diverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Steps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Steps))
 		i--
@@ -5764,6 +5795,16 @@ func (m *GetHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pin {
+		i--
+		if m.Pin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -7234,8 +7275,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Stopping {
 		n += 3
 	}
-	if m.PinnedVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinnedVersion))
+	if m.PinnedVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PinnedVersion))
 	}
 	if m.Stuck {
 		n += 3
@@ -7301,6 +7342,12 @@ func (m *ShardProgress) SizeVT() (n int) {
 	if m.Steps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Steps))
 	}
+	if m.Stamp != 0 {
+		n += 9
+	}
+	if m.Diverged {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7346,6 +7393,9 @@ func (m *GetHead) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Pin {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13407,7 +13457,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)
 			}
-			m.PinnedVersion = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13417,11 +13467,12 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PinnedVersion |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.PinnedVersion = &v
 		case 61:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stuck", wireType)
@@ -13811,6 +13862,36 @@ func (m *ShardProgress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14070,6 +14151,26 @@ func (m *GetHead) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetHead: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21010,7 +21111,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)
 			}
-			m.PinnedVersion = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -21020,11 +21121,12 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PinnedVersion |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.PinnedVersion = &v
 		case 61:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stuck", wireType)
@@ -21422,6 +21524,36 @@ func (m *ShardProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21685,6 +21817,26 @@ func (m *GetHead) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: GetHead: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

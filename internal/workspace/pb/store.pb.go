@@ -2485,7 +2485,9 @@ type ShardState struct {
 	Horizon          uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	OldestLiveSerial uint64 `protobuf:"varint,5,opt,name=oldest_live_serial,json=oldestLiveSerial,proto3" json:"oldest_live_serial,omitempty"`
 	// The highest horizon that rows may have been collected under.
-	Collected     uint64 `protobuf:"varint,6,opt,name=collected,proto3" json:"collected,omitempty"`
+	Collected uint64 `protobuf:"varint,6,opt,name=collected,proto3" json:"collected,omitempty"`
+	// As in the last Batch applied.
+	Stamp         uint64 `protobuf:"fixed64,15,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2558,6 +2560,13 @@ func (x *ShardState) GetOldestLiveSerial() uint64 {
 func (x *ShardState) GetCollected() uint64 {
 	if x != nil {
 		return x.Collected
+	}
+	return 0
+}
+
+func (x *ShardState) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -3287,7 +3296,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"StageReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\";\n" +
 	"\x06Pieces\x121\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\"\xb8\x01\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\"\xce\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -3295,7 +3304,8 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12,\n" +
 	"\x12oldest_live_serial\x18\x05 \x01(\x04R\x10oldestLiveSerial\x12\x1c\n" +
-	"\tcollected\x18\x06 \x01(\x04R\tcollected\"\xe7\x01\n" +
+	"\tcollected\x18\x06 \x01(\x04R\tcollected\x12\x14\n" +
+	"\x05stamp\x18\x0f \x01(\x06R\x05stamp\"\xe7\x01\n" +
 	"\n" +
 	"StoreState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
