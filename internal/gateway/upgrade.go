@@ -27,6 +27,7 @@ func outdatedNode(config *pb.Config) string {
 var servedBesideOutdated = []string{
 	apiconnect.BranchyardPingProcedure, apiconnect.BranchyardGetStatusProcedure, apiconnect.BranchyardConfigureProcedure,
 	apiconnect.BranchyardListTenantsProcedure, apiconnect.BranchyardSetTenantProcedure, apiconnect.BranchyardRevokeTokensProcedure,
+	apiconnect.BranchyardGetHeadProcedure, // for their fences
 }
 
 // checkReleases refuses a call that an old node would mishandle, or whose old caller would.
