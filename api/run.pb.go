@@ -612,7 +612,7 @@ type Receipt struct {
 	// How many of the attempts were stopped while they waited for a shard that was out of reach,
 	// or ended with a worker that had been told to stop.
 	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
-	// The operator's typed calls, or a restore. Only the operator sees such a run, and no tenant is charged for it.
+	// The operator's own typed calls, import, revert, restore or change of policy. Only the operator sees such a run, and no tenant is charged for it.
 	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	// It looked at the history, as git does in a run. Only the files that it named there were validated.
 	ReadHistory bool `protobuf:"varint,61,opt,name=read_history,json=readHistory,proto3" json:"read_history,omitempty"`

@@ -83,13 +83,16 @@ func (c *Client) prepare(ctx context.Context, spec *api.RunSpec) error {
 	if err := limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return c.checkUnderstood(ctx, spec)
+	if upgrade.NeededBy(spec) {
+		return c.checkRelease(ctx)
+	}
+	return nil
 }
 
-// checkUnderstood keeps a run from a cluster that would ignore a part of it. A gateway of release 0.3 refuses no field
+// checkRelease keeps a request from a cluster that would ignore a part of it. A gateway of release 0.3 refuses no field
 // that it does not know, but it lacks the calls for images.
-func (c *Client) checkUnderstood(ctx context.Context, spec *api.RunSpec) error {
-	if !upgrade.NeededBy(spec) || c.upgraded.Load() {
+func (c *Client) checkRelease(ctx context.Context) error {
+	if c.upgraded.Load() {
 		return nil
 	}
 	_, err := c.Images(ctx)

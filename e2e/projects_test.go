@@ -26,13 +26,13 @@ const (
 
 func upWithProject(t *testing.T, settings string) *cluster {
 	c := upSmall(t)
-	c.put(cargoProject...)
+	c.as("default").put(cargoProject...)
 	c.setPolicy("[[merge]]\npath = 'Cargo.*'\nrule = 'keys'\n" + settings)
 	return c
 }
 
 func TestApplyAndRevertJudgeAProjectAsAWhole(t *testing.T) {
-	c := upWithProject(t, "")
+	c := upWithProject(t, "").as("default")
 	for id, script := range map[string]string{"narrow": narrow, "update": update, "describe": describe} {
 		c.sh(script, "--dry-run", "--id", id)
 	}

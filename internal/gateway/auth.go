@@ -135,7 +135,7 @@ var namingARun = []string{
 
 // count enters a call in one of its tenant's quotas, which it returns.
 func (g *gateway) count(who *caller, procedure string) (*counted, error) {
-	quotas := g.quotas.of(who.tenant)
+	quotas := g.quotas.of(who.owner())
 	if who.refusal = quotas.calls.enter(); who.refusal == nil || !slices.Contains(namingARun, procedure) {
 		return &quotas.calls, who.refusal
 	}
@@ -198,6 +198,9 @@ func (c *caller) mustBeOperator(what string) error {
 	}
 	return nil
 }
+
+// owner names whose quotas the call counts against.
+func (c *caller) owner() string { return api.OwnerOf(c.tenant, c.operator) }
 
 // owns reports whether the caller may see a tenant's runs.
 func (c *caller) owns(tenant string) bool { return c.operator || tenant == c.tenant }

@@ -78,7 +78,7 @@ func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
 		Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash,
 		Changes: changes[:shown], ChangesOmitted: shown < len(changes),
 	}
-	if who.owns(receipt.Tenant) || len(changes) > 0 {
+	if who.owns(receipt.Owner()) || len(changes) > 0 {
 		commit.Message, commit.Author = receipt.Message, receipt.Author
 	}
 	return commit

@@ -19,7 +19,7 @@ const (
 
 func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, to *connect.ServerStream[api.FileDiff]) error {
 	who, stream := callerOf(ctx), diffStream{to, request.Whole}
-	transfers := &g.quotas.of(who.tenant).transfers
+	transfers := &g.quotas.of(who.owner()).transfers
 	if err := transfers.enter(); err != nil {
 		return err
 	}

@@ -66,9 +66,10 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	if err := checkSpec(spec, g.node.Settings.AllowInline); err != nil {
 		return nil, err
 	}
-	quotas := g.quotas.of(tenant.Name)
 	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
 	operator := who.operator && !spec.Open && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
+	owned := pb.Execute{Spec: &api.RunSpec{Tenant: tenant.Name, Apply: spec.Apply}, Operator: operator}
+	quotas := g.quotas.of(owned.Owner())
 	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant),
 		checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
 	if refusal == nil {

@@ -25,7 +25,7 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 		return invalid("%q is a directory", path)
 	}
 	if entry.Kind != pb.Entry_FILE || entry.Size > batchBytes {
-		transfers := &g.quotas.of(v.caller.tenant).transfers
+		transfers := &g.quotas.of(v.caller.owner()).transfers
 		if err := transfers.enter(); err != nil {
 			return err
 		}

@@ -108,7 +108,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	if reserved != nil && (reserved.tenant != tenant.Name || header.Restore) {
 		return nil, denied("the ticket is for another import")
 	}
-	transfers := &g.quotas.of(tenant.Name).transfers
+	transfers := &g.quotas.of(api.OwnerOf(tenant.Name, rules.Operator)).transfers
 	if refusal := transfers.enter(); refusal != nil {
 		receipt, err := g.receiptDespite(ctx, refusal, who, tenant.Name, id)
 		return &api.ImportResult{Receipt: receipt}, err
@@ -168,7 +168,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		return i.run(ctx, source)
 	}
 	if reserved == nil {
-		request := ownRequest{tenant.Name, id, "import", header.Message, header.Restore, resendOf(header, rules)}
+		request := ownRequest{tenant.Name, id, "import", header.Message, header.Restore || rules.Operator, resendOf(header, rules)}
 		result.Receipt, err = g.execute(ctx, who, request, work)
 	} else {
 		reserved.message = header.Message

@@ -58,7 +58,7 @@ func (g *gateway) reserveImport(ctx context.Context, id string, wanted *api.Impo
 	if err != nil {
 		return nil, err
 	}
-	run, receipt, err := g.begin(ctx, callerOf(ctx), ownRequest{tenant: rules.Tenant.Name, id: id, summary: "import"})
+	run, receipt, err := g.begin(ctx, callerOf(ctx), ownRequest{tenant: rules.Tenant.Name, id: id, summary: "import", operators: rules.Operator})
 	if run == nil {
 		return &api.ImportResult{Receipt: receipt}, err
 	}

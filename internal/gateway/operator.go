@@ -27,7 +27,7 @@ func (g *gateway) SetPolicy(ctx context.Context, request *api.SetPolicyRequest) 
 	if err != nil {
 		return nil, err
 	}
-	own := ownRequest{tenant: who.tenant, id: id, summary: "policy set", message: "Set the merge policy"}
+	own := ownRequest{tenant: who.tenant, id: id, summary: "policy set", message: "Set the merge policy", operators: true}
 	return g.execute(ctx, who, own, func(run *ownRun) error {
 		response, err := run.submit(&pb.Commit{Policy: &request.Text}, nil)
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
 // ownRunLimit ends an import whose client has stalled. Each chunk starts it anew.
@@ -41,7 +42,7 @@ type ownRun struct {
 // An ownRequest asks for an ownRun.
 type ownRequest struct {
 	tenant, id, summary, message string
-	restore                      bool
+	operators                    bool // see api.OwnerOf
 	resend
 }
 
@@ -155,7 +156,7 @@ func (g *gateway) accept(who *caller, request ownRequest) (*ownRun, *api.Receipt
 		return g.StoredEnd(tenant, id, index)
 	}
 	verdict, err := accept.Run(lease, g.link, receipts, tenant, 0, &pb.Accept{
-		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: request.summary, Operators: request.restore,
+		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: request.summary, Operators: request.operators,
 		Digest: request.digest, Try: request.try,
 		TimeoutMs: uint32(ownRunLimit / time.Millisecond), Nonce: node.NewIncarnation(),
 	})
@@ -167,7 +168,7 @@ func (g *gateway) accept(who *caller, request ownRequest) (*ownRun, *api.Receipt
 		attempt := &pb.Attempt{Run: id, Serial: verdict.Start.Serial, Number: verdict.Start.Attempt, Incarnation: incarnation}
 		return &ownRun{
 			gateway: g, tenant: tenant, attempt: attempt, fork: verdict.Head, configEpoch: verdict.ConfigEpoch, lease: lease,
-			message: request.message, takenOver: verdict.Start.LostWorker != "",
+			message: secrets.Of(who.roster.tenants[tenant]).Mask(request.message), takenOver: verdict.Start.LostWorker != "",
 		}, nil, nil
 	case pb.Response_REFUSED:
 		return nil, nil, refusalOf(verdict.Refusal)

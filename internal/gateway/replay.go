@@ -39,7 +39,7 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 	if err != nil || request.After >= request.Last {
 		return err
 	}
-	transfers := &g.quotas.of(v.caller.tenant).transfers
+	transfers := &g.quotas.of(v.caller.owner()).transfers
 	if err := transfers.enter(); err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (s *runStream) receive(ctx context.Context, stream *connect.BidiStream[api.
 			return nil
 		}
 		if err == nil && who.roster != g.currentRoster() {
-			who, err = g.identify(who.token, nil)
+			who, err = g.identify(who.token, who.position)
 		}
 		if err != nil {
 			return err

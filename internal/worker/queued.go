@@ -98,7 +98,7 @@ func (q *runQueue) find(request *pb.Queued, by time.Time) (found []*queuedRun, l
 	claims := request.Kill || request.Withdraw
 	for run := range q.runs {
 		switch spec := run.request.Spec; {
-		case request.Run != "" && request.Run != spec.GetId() || request.Tenant != "" && request.Tenant != spec.GetTenant():
+		case request.Run != "" && request.Run != spec.GetId() || request.Tenant != "" && request.Tenant != run.request.Owner():
 		case run.offered.After(by), run.request.Restart: // the sequencer knows a run that restarts
 		case request.Withdraw && !run.request.Background:
 		case claims && run.claimed:
@@ -155,6 +155,7 @@ func (w *worker) describeQueued(runs []*queuedRun, limit int) *api.RunList {
 		spec := run.request.Spec
 		list.Queued = append(list.Queued, &api.LiveRun{
 			Id: spec.Id, Tenant: spec.Tenant, Summary: w.summary(spec), Worker: w.node.Name, AcceptedUnixNs: run.offered.UnixNano(), State: "queued",
+			Operators: run.request.Operators(),
 		})
 	}
 	return list

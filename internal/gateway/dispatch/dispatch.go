@@ -80,7 +80,7 @@ func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 		case pb.Response_OK:
 			return Answer{}, nil
 		case pb.Response_ENDED:
-			if executed.Receipt != nil && executed.Receipt.Tenant == spec.Tenant {
+			if executed.Receipt != nil && executed.Receipt.Owner() == r.Request.Owner() {
 				return Answer{Executed: executed}, nil
 			}
 		case pb.Response_REFUSED, pb.Response_INVALID:

@@ -127,13 +127,13 @@ func (rm *runManager) recall(recall *pb.Recall) *pb.Response {
 
 // admit returns the refusal of a tenant's new run, or nil. One that is killed already needs only room for its receipt.
 func (rm *runManager) admit(t *tenant, accept *pb.Accept) *pb.Response {
-	killed := accept.Killed || accept.Bookkeeping
+	killed, owned := accept.Killed || accept.Bookkeeping, !accept.Operators
 	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
-	case t.Paused && !killed:
+	case owned && t.Paused && !killed:
 		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
-	case t.live-t.bookkeeping >= liveRuns && !killed:
+	case owned && t.live-t.bookkeeping-t.operators >= liveRuns && !killed:
 		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
-	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && (!accept.Bookkeeping || accept.NeedsBytes):
+	case owned && t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && (!accept.Bookkeeping || accept.NeedsBytes):
 		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history and %d of output and kept changes, and may add %d in all",
 			t.Name, t.bytes, t.attached.bytes, t.MaxBytes))
 	case rm.nodes.diskLow != "":

@@ -13,7 +13,8 @@ type tenant struct {
 	*api.Tenant
 	number               int // from 0, in this State only. No tenant is ever removed
 	live                 int
-	bookkeeping          int // those of the live runs that the durable queue makes
+	bookkeeping          int // those of the live runs that the durable queue makes for it
+	operators            int // those that are the operator's, and only listed under it
 	commits, cost, bytes uint64
 	attached             attached
 

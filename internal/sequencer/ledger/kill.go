@@ -16,7 +16,7 @@ const (
 func (rm *runManager) kill(kill *pb.Kill) *pb.Response {
 	if kill.Run != "" {
 		response := &pb.Response{Status: pb.Response_ENDED}
-		if r := rm.state.runs.byID(kill.Run); r != nil && (kill.Tenant == "" || kill.Tenant == r.Tenant) {
+		if r := rm.state.runs.byID(kill.Run); r != nil && (kill.Tenant == "" || kill.Tenant == r.Owner()) {
 			response.Receipt = rm.killRun(r, api.ReasonKill, killedOnRequest)
 		}
 		return response
@@ -38,7 +38,7 @@ func (rm *runManager) killedPart(c *call) bool {
 	t := rm.state.tenants[kill.Tenant]
 	if t == nil {
 		return false
-	} else if t.live <= killedAtOnce || c.request.Fence != nil && rm.state.passFence(c.request.Fence) != nil {
+	} else if t.live-t.operators <= killedAtOnce || c.request.Fence != nil && rm.state.passFence(c.request.Fence) != nil {
 		t.killedBelow = 0
 		return false
 	}
@@ -49,14 +49,14 @@ func (rm *runManager) killedPart(c *call) bool {
 
 func (rm *runManager) killOldest(t *tenant) (killed []*api.LiveRun) {
 	for r := range rm.state.runs.between(t.killedBelow, rm.state.runs.nextSerial) {
-		if t.live == 0 || len(killed) == killedAtOnce {
+		if t.live == t.operators || len(killed) == killedAtOnce {
 			break
-		} else if r.tenant == t {
+		} else if r.Owner() == t.Name {
 			killed, t.killedBelow = append(killed, &api.LiveRun{Id: r.Run, Tenant: r.Tenant, Worker: r.Node}), r.Serial
 			rm.killRun(r, api.ReasonKill, killedOnRequest)
 		}
 	}
-	if t.live == 0 {
+	if t.live == t.operators {
 		t.killedBelow = 0
 	}
 	return killed

@@ -113,7 +113,7 @@ func (s *State) applyOrphaned(orphaned *pb.Orphaned) {
 func (s *State) applyRestarted(restarted *pb.Restarted) {
 	orphan := s.runs.logged(restarted.Serial)
 	s.runs.remove(orphan)
-	orphan.tenant.live--
+	orphan.countLive(-1)
 	s.applyAccepted(restarted.Accepted)
 	r := s.runs.logged(restarted.Accepted.Serial)
 	r.state, r.began, r.aborts, r.conflicts, r.watchers = aborted, orphan.began, orphan.aborts, orphan.conflicts, orphan.watchers

@@ -105,13 +105,23 @@ func newRun(accepted *pb.Accepted) *run {
 
 func (s *State) add(r *run, t *tenant) *run {
 	r.tenant, r.fork, r.since = t, s.head, s.swept
-	r.tenant.live++
-	if r.Bookkeeping {
-		r.tenant.bookkeeping++
-	}
+	r.countLive(1)
 	s.runs.add(r)
 	return r
 }
+
+// countLive adds a run to its tenant's counts, or with -1 takes it out.
+func (r *run) countLive(sign int) {
+	t := r.tenant
+	if t.live += sign; r.Operators {
+		t.operators += sign
+	} else if r.Bookkeeping {
+		t.bookkeeping += sign
+	}
+}
+
+// paused reports whether the run's owner is.
+func (r *run) paused() bool { return r.tenant.Paused && !r.Operators }
 
 func (s *State) applyAborted(abort *pb.Aborted) {
 	r := s.runs.logged(abort.Serial)

@@ -143,10 +143,7 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 	}
 	s.withdraw(r)
 	s.runs.remove(r)
-	r.tenant.live--
-	if r.Bookkeeping {
-		r.tenant.bookkeeping--
-	}
+	r.countLive(-1)
 	r.tenant.attached.add(end.Head, end.ChargedBytes)
 	s.ended.add(s.applying, r.endedKey)
 	s.hasData = true

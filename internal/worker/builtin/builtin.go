@@ -133,7 +133,7 @@ func (j *Job) effect(effect *api.Effect) error {
 // ended returns the end of a run that the tenant may see. Another tenant's run looks like no run.
 func (j *Job) ended(ctx context.Context, run string) (*pb.End, error) {
 	end, _, err := j.History.Receipt(ctx, j.Tenant.Name, run, j.Index)
-	if err == nil && (end == nil || end.Receipt.Bookkeeping || (end.Receipt.Tenant != j.Tenant.Name && !j.Operator)) {
+	if err == nil && (end == nil || end.Receipt.Bookkeeping || (end.Receipt.Owner() != j.Tenant.Name && !j.Operator)) {
 		return nil, fmt.Errorf("tenant %s has no ended run %q", j.Tenant.Name, run)
 	}
 	return end, err

@@ -75,7 +75,7 @@ func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (version
 			if err != nil {
 				return nil, err
 			}
-			if end.Receipt.Tenant != revert.Tenant || end.Receipt.Bookkeeping {
+			if end.Receipt.Owner() != revert.Tenant || end.Receipt.Bookkeeping {
 				continue
 			}
 			if cancels, err := j.cancelsLast(ctx, end, versions); err != nil {

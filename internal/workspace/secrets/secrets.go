@@ -4,6 +4,7 @@ package secrets
 import (
 	"bytes"
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,14 +23,23 @@ type Set [][]byte
 func Of(tenant *api.Tenant) (values Set) {
 	for _, pair := range tenant.GetSecrets() {
 		if _, value, _ := strings.Cut(pair, "="); value != "" {
-			values = append(values, []byte(value))
-			if quoted := strconv.Quote(value); quoted[1:len(quoted)-1] != value { // as errors show it
-				values = append(values, []byte(quoted[1:len(quoted)-1]))
+			for _, form := range forms(value) {
+				values = append(values, []byte(form))
 			}
 		}
 	}
 	slices.SortStableFunc(values, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
 	return values
+}
+
+// forms returns a value as the runtime itself may write it: plain or as the pattern of a search, and either as errors quote it.
+func forms(value string) (all []string) {
+	for _, form := range []string{value, regexp.QuoteMeta(value)} {
+		quoted := strconv.Quote(form)
+		all = append(all, form, quoted[1:len(quoted)-1])
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // Mask replaces each secret in text.

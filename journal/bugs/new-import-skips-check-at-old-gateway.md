@@ -1,0 +1,11 @@
+# An import skipped a rule's check at an old gateway
+
+**Who found it.** A tester of importing and exporting, a model that wrote none of the code.
+
+**How it showed.** The new `import` merged a file whose rule has a check, and a gateway of 0.3 landed it unchecked.
+
+**Cause.** The client asked for the gateway's release only before some runs.
+
+**Fix.** It asks before an import that builds on a version too, and sends none to a cluster of 0.3. That costs a client's first such import one call.
+
+**Test.** `faults/bridge/new-import-skips-check-at-old-gateway.sh`.
