@@ -32,7 +32,9 @@ func upWithProject(t *testing.T, settings string) *cluster {
 }
 
 func TestApplyAndRevertJudgeAProjectAsAWhole(t *testing.T) {
-	c := upWithProject(t, "").as("default")
+	c := upWithProject(t, "")
+	c.ok("tenant", "set", "default", "--allow-apply")
+	c = c.as("default")
 	for id, script := range map[string]string{"narrow": narrow, "update": update, "describe": describe} {
 		c.sh(script, "--dry-run", "--id", id)
 	}
