@@ -358,8 +358,10 @@ func (x *SnapshotPart) GetAt() uint64 {
 
 // HeldHistory is a version and all after it. A first request names none.
 type HeldHistory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Oldest        *uint64                `protobuf:"varint,1,opt,name=oldest,proto3,oneof" json:"oldest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Oldest *uint64                `protobuf:"varint,1,opt,name=oldest,proto3,oneof" json:"oldest,omitempty"`
+	// Let go as soon as the call ends. Any caller may ask for this, and must name the version.
+	Briefly       bool `protobuf:"varint,2,opt,name=briefly,proto3" json:"briefly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,13 @@ func (x *HeldHistory) GetOldest() uint64 {
 	return 0
 }
 
+func (x *HeldHistory) GetBriefly() bool {
+	if x != nil {
+		return x.Briefly
+	}
+	return false
+}
+
 var File_branchyard_v1_backup_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_backup_proto_rawDesc = "" +
@@ -430,9 +439,10 @@ const file_branchyard_v1_backup_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12\x1a\n" +
 	"\bunusable\x18\x05 \x01(\tR\bunusable\x12\x0e\n" +
-	"\x02at\x18\x06 \x01(\x04R\x02at\"5\n" +
+	"\x02at\x18\x06 \x01(\x04R\x02at\"O\n" +
 	"\vHeldHistory\x12\x1b\n" +
-	"\x06oldest\x18\x01 \x01(\x04H\x00R\x06oldest\x88\x01\x01B\t\n" +
+	"\x06oldest\x18\x01 \x01(\x04H\x00R\x06oldest\x88\x01\x01\x12\x18\n" +
+	"\abriefly\x18\x02 \x01(\bR\abrieflyB\t\n" +
 	"\a_oldestB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (

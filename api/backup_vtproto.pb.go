@@ -146,6 +146,7 @@ func (m *HeldHistory) CloneVT() *HeldHistory {
 		return (*HeldHistory)(nil)
 	}
 	r := new(HeldHistory)
+	r.Briefly = m.Briefly
 	if rhs := m.Oldest; rhs != nil {
 		tmpVal := *rhs
 		r.Oldest = &tmpVal
@@ -330,6 +331,9 @@ func (this *HeldHistory) EqualVT(that *HeldHistory) bool {
 		return false
 	}
 	if p, q := this.Oldest, that.Oldest; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Briefly != that.Briefly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -671,6 +675,16 @@ func (m *HeldHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Briefly {
+		i--
+		if m.Briefly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Oldest != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Oldest))
 		i--
@@ -807,6 +821,9 @@ func (m *HeldHistory) SizeVT() (n int) {
 	_ = l
 	if m.Oldest != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Oldest))
+	}
+	if m.Briefly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1625,6 +1642,26 @@ func (m *HeldHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Oldest = &v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Briefly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Briefly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2486,6 +2523,26 @@ func (m *HeldHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Oldest = &v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Briefly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Briefly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,27 +19,36 @@ const snapshotPartBytes = 1 << 20
 // the oldest version of that, or nil if the gateway is of release 0.4. BackUpSnapshots tells whether the hold has lasted.
 func (c *Client) HoldHistory(ctx context.Context) (oldest *uint64, err error) {
 	held, failed := make(chan *uint64, 1), make(chan error, 1)
-	go func() {
-		request, r := &api.HeldHistory{}, &retrier{client: c}
-		failed <- r.do(ctx, func(s service) error {
-			err := receive(ctx, r, s, service.HoldHistory, request, func(answer *api.HeldHistory) error {
-				if request.Oldest == nil {
-					held <- answer.Oldest
-				}
-				request = answer
-				return nil
-			})
-			if request.Oldest == nil && connect.CodeOf(err) == connect.CodeUnimplemented {
-				return nil
-			}
-			return err
-		})
-	}()
+	go func() { failed <- c.hold(ctx, &api.HeldHistory{}, held) }()
 	select {
 	case oldest = <-held:
 	case err = <-failed:
 	}
 	return oldest, err
+}
+
+// HoldVersion tries to keep a version from being freed until ctx ends, and needs no operator's token. It does not wait:
+// if it fails, a later read of the version may too.
+func (c *Client) HoldVersion(ctx context.Context, version uint64) {
+	go func() { _ = c.hold(ctx, &api.HeldHistory{Oldest: &version, Briefly: true}, nil) }()
+}
+
+// hold moves to another gateway if need be. If the request names no version, held gets the one that was chosen.
+func (c *Client) hold(ctx context.Context, request *api.HeldHistory, held chan<- *uint64) error {
+	r := &retrier{client: c}
+	return r.do(ctx, func(s service) error {
+		err := receive(ctx, r, s, service.HoldHistory, request, func(answer *api.HeldHistory) error {
+			if request.Oldest == nil {
+				held <- answer.Oldest
+			}
+			request = answer
+			return nil
+		})
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return nil
+		}
+		return err
+	})
 }
 
 // BackUpQueue visits the queue's values at a version, in the order in which RestoreQueue must be given them.

@@ -49,6 +49,8 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 		return nil, err
 	}
 	defer root.Close()
+	ctx, release := context.WithCancel(ctx)
+	defer release()
 	local := &tree{root: root, options: options}
 	base, err := c.readBothSides(ctx, local)
 	if err != nil {
@@ -74,12 +76,13 @@ func (c *Client) readBothSides(ctx context.Context, local *tree) (base uint64, e
 	return base, cmp.Or(group.Wait(), err)
 }
 
-// fingerprints lists the files under a directory at the head, which it returns too.
+// fingerprints lists the files under a directory at the head, which it returns too and holds until ctx ends.
 func (c *Client) fingerprints(ctx context.Context, dir string) (map[string]fingerprint, uint64, error) {
 	head, err := c.Head(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
+	c.HoldVersion(ctx, head)
 	files := map[string]fingerprint{}
 	_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(dir), At: &head, EntriesOnly: true}, func(file *api.File) error {
 		name, err := api.UnquotePath(file.Entry.GetPath())

@@ -36,8 +36,10 @@ type SnapshotConverter interface {
 }
 
 func (g *gateway) HoldHistory(ctx context.Context, held *api.HeldHistory, stream *connect.ServerStream[api.HeldHistory]) error {
-	who := callerOf(ctx)
-	if err := who.mustBeOperator("take a backup"); err != nil {
+	who, linger := callerOf(ctx), resumeGrace
+	if held.Briefly && held.Oldest != nil {
+		linger = 0
+	} else if err := who.mustBeOperator("take a backup"); err != nil {
 		return err
 	}
 	if held.Oldest == nil { // the leader holds it until a heartbeat says the same
@@ -47,7 +49,7 @@ func (g *gateway) HoldHistory(ctx context.Context, held *api.HeldHistory, stream
 		}
 		held.Oldest = &position.Horizon
 	}
-	defer g.pin(who, *held.Oldest, resumeGrace)()
+	defer g.pin(who, *held.Oldest, linger)()
 	if err := stream.Send(held); err != nil {
 		return err
 	}
@@ -67,7 +69,7 @@ func (g *gateway) checkHeld(ctx context.Context, request *api.BackupRequest) err
 	case request.Oldest != nil && position.Horizon > *request.Oldest:
 		return fmt.Errorf("the backup was cut off for too long, and its snapshots need version %d: %w", *request.Oldest, storeclient.ErrCollected)
 	case request.Oldest == nil && position.Horizon > retained:
-		return invalid("`retain` may have freed some snapshots during this backup: take it with this release's program, which holds them")
+		return invalid("`retain` may have freed some snapshots during this backup: call HoldHistory first")
 	}
 	return nil
 }

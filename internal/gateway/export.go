@@ -30,7 +30,9 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 			return err
 		}
 		defer transfers.leave()
-		defer g.pin(v.caller, v.Version, pinLingers)()
+		if v.Version > 0 { // or it is empty
+			defer g.pin(v.caller, v.Version, pinLingers)()
+		}
 	}
 	e := &export{view: v, stream: stream, entriesOnly: request.EntriesOnly}
 	if entry.Kind == pb.Entry_FILE {

@@ -118,6 +118,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		return g.reserveImport(ctx, id, header.Reserve, rules)
 	}
 
+	defer g.pin(who, *cmp.Or(header.Base, &who.position.Head), 0)() // the run holds only its fork, which may be later
 	source := &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir, restore: header.Restore, given: map[keys.Key]bool{}}
 	early, err := g.readAhead(ctx, who, header, source)
 	defer early.discard()

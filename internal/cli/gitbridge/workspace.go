@@ -20,7 +20,7 @@ type workspace struct {
 	head  uint64
 }
 
-// connect takes the head. The tenant is "" for the token's own.
+// connect takes the head, and holds it until ctx ends. The tenant is "" for the token's own.
 func connect(ctx context.Context, cluster *client.Client, tenant string) (w *workspace, err error) {
 	w = &workspace{Client: cluster, ctx: ctx}
 	if w.caller, err = cluster.Ping(ctx); err != nil {
@@ -39,7 +39,9 @@ func connect(ctx context.Context, cluster *client.Client, tenant string) (w *wor
 			w.rules.Tenant = known
 		}
 	}
-	w.head, err = cluster.Head(ctx)
+	if w.head, err = cluster.Head(ctx); err == nil {
+		cluster.HoldVersion(ctx, w.head)
+	}
 	return w, err
 }
 

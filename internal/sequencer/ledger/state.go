@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -139,7 +138,10 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 	}
 	if end.KeptChanges != nil {
 		fork := end.Receipt.GetFork()
-		s.keepFork(min(fork, *cmp.Or(r.PinnedVersion, &fork))) // the changes may be an earlier attempt's
+		if r.PinnedVersion != nil && !r.DryRun { // the changes may be an earlier attempt's
+			fork = min(fork, *r.PinnedVersion)
+		}
+		s.keepFork(fork)
 	}
 	s.withdraw(r)
 	s.runs.remove(r)

@@ -21,6 +21,9 @@ func (j *Job) applyImport(ctx context.Context, encoded []byte) error {
 	if err := kept.UnmarshalVT(encoded); err != nil {
 		return err
 	}
+	if err := j.Pin(kept.Fork); err != nil {
+		return err
+	}
 	then := j.Fork(kept.Fork)
 	defer then.Close()
 
