@@ -50,7 +50,6 @@ func BenchmarkDecidingThread(b *testing.B) {
 		b.Skip("it needs -calls: ", err)
 	}
 	defer file.Close()
-	goruntime.HugePages()
 	goruntime.CollectLess()
 	runtime.LockOSThread()
 	takeOwnCore(b)

@@ -24,29 +24,25 @@ const (
 // Cores is how many processors the process started with. Size things by it, since GOMAXPROCS changes.
 var Cores = runtime.GOMAXPROCS(0)
 
-// FitThreads keeps GOMAXPROCS as low as the load allows, until stop is called. On up to lazyUpTo processors, timers are lazy too.
+// FitThreads keeps GOMAXPROCS as low as the load allows, until stop is called.
 //
 // Whenever a goroutine becomes ready and a processor is idle, Go wakes a thread for it. A process that passes messages
 // on readies a few goroutines for each, which have some microseconds of work apiece, so it spends more on waking threads
 // than on that work. With no processor to spare, the goroutines take turns on threads that are awake already.
-func FitThreads(lazyUpTo int) (stop func()) {
+func FitThreads() (stop func()) {
 	stopping := make(chan struct{})
 	var fitting sync.WaitGroup
-	fitting.Go(func() { fitUntil(stopping, lazyUpTo) })
+	fitting.Go(func() { fitUntil(stopping) })
 	return func() {
 		close(stopping)
 		fitting.Wait()
 	}
 }
 
-func fitUntil(stopping <-chan struct{}, lazyUpTo int) {
+func fitUntil(stopping <-chan struct{}) {
 	defer runtime.GOMAXPROCS(Cores)
-	f, lazy := fit{most: Cores, processors: Cores}, false
+	f := fit{most: Cores, processors: Cores}
 	for before := measure(); ; {
-		if lazy != (f.processors <= lazyUpTo) {
-			lazy = !lazy
-			LazyTimers(lazy)
-		}
 		select {
 		case <-time.After(sleep.ToBeat(lookEvery)):
 		case <-stopping:

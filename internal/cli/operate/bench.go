@@ -113,7 +113,6 @@ func scenarioHelp() string {
 }
 
 func (f *benchFlags) run(command *cobra.Command, args []string) error {
-	goruntime.HugePages()
 	goruntime.FitMemory(cgroup.MemoryLimit() / 4 * 3)
 	b := &f.bench
 	b.Progress = command.ErrOrStderr()
@@ -266,7 +265,7 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 	if recording == nil {
 		// The file is made first, so that a bad name does not cost a whole benchmark.
 		err = writeTo(cmp.Or(f.history, os.DevNull), func(out io.Writer) (err error) {
-			stop := goruntime.FitThreads(1)
+			stop := goruntime.FitThreads()
 			recording, err = offer(c.Context())
 			if stop(); err != nil || f.history == "" {
 				return err

@@ -70,18 +70,14 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			if data, err = filepath.Abs(data); err != nil {
 				return err
 			}
-			if goruntime.HugePages(); settings.Role == identity.Sequencer {
+			if settings.Role == identity.Sequencer {
 				goruntime.CollectLess()
 			} else if settings.Role == identity.Worker {
 				worker.FitHeap(cgroup.MemoryLimit())
 			}
-			switch {
-			case settings.Role != identity.Worker:
-				defer goruntime.FitThreads(1)()
-			case settings.AllowInline: // scripts burn CPU on the worker's own processors, and commits count on a spare one
-				goruntime.LazyTimers(true)
-			default:
-				defer goruntime.FitThreads(goruntime.Cores)()
+			// Inline scripts burn CPU on the worker's own processors, and commits count on a spare one.
+			if settings.Role != identity.Worker || !settings.AllowInline {
+				defer goruntime.FitThreads()()
 			}
 			n, err := node.Open(settings, data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 			if err != nil {

@@ -25,7 +25,6 @@ const stallWorkers = 1000
 //
 //	go test ./internal/sequencer/ledger -run none -bench Stalls -benchtime 1x
 func BenchmarkStalls(b *testing.B) {
-	goruntime.HugePages()
 	goruntime.CollectLess()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

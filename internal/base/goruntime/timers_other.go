@@ -1,6 +1,0 @@
-//go:build !linux
-
-package goruntime
-
-// LazyTimers does nothing on this system.
-func LazyTimers(bool) {}
