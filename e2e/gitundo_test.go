@@ -100,6 +100,8 @@ func TestGitKeepsBothSidesOverARefresh(t *testing.T) {
 		{"git bisect start HEAD HEAD~2", "git status -s; git bisect reset >&2; cat last", "new\n"},
 		{"git worktree add -f /tmp/w main", "(cd /tmp/w; echo mine > last; git commit -qam Mine; git branch w); git merge -q --no-edit w", ""},
 		{"git worktree add -b w /tmp/w", "(cd /tmp/w; echo mine > last; git commit -qam Mine); refused git reset --hard w", ""},
+		{"git worktree add -b w /tmp/w", "(cd /tmp/w; git reset -q; refused git reset --soft main; git rebase -q main; git reset -q main)", ""},
+		{"git rev-parse HEAD > /tmp/id; git config alias.co checkout", "refused git co $(cat /tmp/id)", ""},
 		{"git rev-parse HEAD > /tmp/id; echo mine > last", "git checkout $(cat /tmp/id) last; cat last", "new\n"},
 	} {
 		c.sh("seq 9 | tee ruled > plain; echo old > last")
@@ -132,4 +134,18 @@ func TestAHooksIndexDoesNotOutliveItsCommand(t *testing.T) {
 	c.sh(`printf '#!/bin/sh\nenv -u GIT_INDEX_FILE /usr/bin/git status' > .git/hooks/pre-commit; chmod +x .git/hooks/*
 		echo new > dir/f; git commit -am New; /usr/bin/git checkout -- .`)
 	c.prints("new\n", "cat", "dir/f")
+}
+
+// The snapshot has passed the rival's commit, and nothing has made the repository follow.
+func TestGitDropsNoLineOfAFileThatIsNewerThanItKnows(t *testing.T) {
+	c := upSmall(t)
+	for id, command := range map[string]string{
+		"moved":  "git mv dir/f dir/moved; git commit -m Move; git reset --hard",
+		"nested": "git -c alias.try='!echo mine >> dir/f; git checkout dir/f' try || true; mv dir/f dir/nested",
+	} {
+		c.put("dir/f", "1\n")
+		const passes = "\n[ $BRANCHYARD_ATTEMPT -gt 1 ] || branchyard message receive $BRANCHYARD_RUN --wait 5m; "
+		c.race(id, "git status; "+awaitRival+passes+command, "echo rival >> dir/f; branchyard message send "+id+" now")
+		contains(t, c.ok("cat", "dir/"+id), "rival")
+	}
 }

@@ -10,6 +10,7 @@
 | HEAD on an older commit | It gets a child, an *intake*, that has the newer files. So does a branch that has been checked out. The run's commits go on top |
 | both sides changed a file | Commits and the index merge under its rule. HEAD's commits otherwise lose the change, which the refresh reports. Another branch merges by lines, or stays whole |
 | what stays behind | Every commit and tree that the run had made is marked with its version, and later commits inherit that. Going to one is refused if that writes a file which has changed since. Merging and picking are not |
+| another work tree | Its branch stays with its files, and a `reset` that would put those on a newer commit is refused |
 | `HEAD~1` after a move that nobody asked for | If git has shown the history before the move and not after, `reset` and `revert` by such a name are refused once |
 
 A version's number, an imported tag, a count back from the present and a step of `git bisect` ask for the past, and are allowed.
@@ -33,8 +34,10 @@ Reading what differs between a stash and each of its parents read the whole work
 
 Moving the index deleted an entry from a map and put it back while ranging over it, so a staged file was now and then merged twice. `TestGitKeepsBothSidesOverARefresh` caught that.
 
+`git mv` writes no content, and was missed at first. It staged a newer file under its old id, which `git reset --hard` then wrote. It now reads the files that it names.
+
 `TestRandomGitCommandsUndoNoRival` fails on 0.4 at its fourth seed. Use `-git-sequences N` after any change here.
 
 ## What is left
 
-`/usr/bin/git` tells the worker no words, so it is not refused an old commit's id. Nor is a patch that the agent makes against one, or a `reset --soft` in another work tree.
+`/usr/bin/git` tells the worker no words, so it is not refused an old commit's id. Nor is a patch that the agent makes against one.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 )
 
 // Some answers tell of every file under a path without showing any: that they are as in an older commit, or the id of
@@ -15,7 +14,7 @@ import (
 // change, and two of the past would both lack it.
 func (c *call) readCompared(current *state) error {
 	t, sides, past := current.trunk, c.targets(), 0
-	ages := ages{walk{Repository: c.Repository}, current, map[gitformat.ID]uint64{}}
+	ages := c.newAges(current)
 	for _, side := range sides {
 		age, err := ages.of(side.end)
 		if err != nil {

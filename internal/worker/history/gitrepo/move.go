@@ -100,7 +100,7 @@ func (r *Repository) move(current *state, version uint64) error {
 		return err
 	}
 	b := &rebase{
-		ages: ages{walk{Repository: r}, current, map[gitformat.ID]uint64{}}, from: from, to: to, written: written,
+		ages: r.newAges(current), from: from, to: to, written: written,
 		moved: map[gitformat.ID]gitformat.ID{from.tip().id: to.tip().id}, intakes: map[gitformat.ID]gitformat.ID{},
 	}
 	visited := r.visited

@@ -42,7 +42,11 @@ func (c *call) readWritten(way *widening, named []gitformat.ID) error {
 	if c.Checkout != nil || version == way.trunk.head {
 		return nil
 	}
-	newer, err := c.differingFiles(c.reached(way), way.trunk.head, version)
+	changed, err := c.changedFiles() // which a hook may have changed since the repository could last move
+	if err != nil {
+		return err
+	}
+	newer, err := c.differingFiles(append(c.reached(way), changed...), way.trunk.head, version)
 	if len(newer) == 0 {
 		return err
 	}
@@ -79,12 +83,30 @@ func (c *call) targets() (targets []target) {
 
 // checkTargets refuses a command whose words have come to mean more than the agent knows.
 func (c *call) checkTargets(current *state) error {
+	if c.KeepsFiles {
+		return c.checkKeptFiles(current, c.targets())
+	}
 	for _, target := range c.targets() {
 		if err := c.checkTarget(current, target.name, target.start, target.end); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkKeptFiles refuses to put files on a newer commit than theirs, since committing them would undo the difference.
+func (c *call) checkKeptFiles(current *state, targets []target) error {
+	if len(targets) < 2 || !c.isLocal(targets[1].end) && targets[1].end != current.trunk.tip().id {
+		return nil
+	}
+	ages := c.newAges(current)
+	files, errFiles := ages.of(targets[0].end)
+	base, err := ages.of(targets[1].end)
+	if err = errors.Join(err, errFiles); files >= base || err != nil {
+		return err
+	}
+	const why = "%s has other runs' commits that this work tree lacks, so its next commit would undo them. Rebase it first"
+	return fmt.Errorf(why+": %w", targets[1].name, syscall.EINVAL)
 }
 
 // checkTarget judges a word that starts from a name, and ends at that object or one of its ancestors.
@@ -106,7 +128,7 @@ func (c *call) checkTarget(current *state, name string, start, end gitformat.ID)
 		}
 		return nil
 	}
-	ages := ages{walk{Repository: c.Repository}, current, map[gitformat.ID]uint64{}}
+	ages := c.newAges(current)
 	since, err := ages.of(start)
 	if start == c.head() || c.visited[start] && c.has(".git/refs/heads/"+name) {
 		since = t.head
@@ -175,6 +197,10 @@ type ages struct {
 	walk
 	*state
 	known map[gitformat.ID]uint64
+}
+
+func (r *Repository) newAges(current *state) ages {
+	return ages{walk{Repository: r}, current, map[gitformat.ID]uint64{}}
 }
 
 func (a *ages) of(id gitformat.ID) (uint64, error) {

@@ -11,10 +11,13 @@ import (
 
 // targetWords returns the words that may name such a commit.
 func (c *command) targetWords() []string {
+	words, _ := beforeDashes(c.args)
+	if c.keepsOtherFiles() {
+		return append([]string{"@"}, words...)
+	}
 	if c.location != workspace {
 		return nil
 	}
-	words, _ := beforeDashes(c.args)
 	named := operands(c.args)
 	switch c.name {
 	case "checkout", "switch", "restore", "reset", "read-tree", "revert":
@@ -30,6 +33,11 @@ func (c *command) targetWords() []string {
 		}
 	}
 	return nil
+}
+
+// keepsOtherFiles reports whether the command moves the HEAD of another work tree, and not its files.
+func (c *command) keepsOtherFiles() bool {
+	return c.location == otherWorkTree && c.name == "reset" && !c.writesOnlyPaths() && !hasOption(c.args, "--hard", "--merge", "--keep")
 }
 
 func (c *command) compares() bool {

@@ -51,13 +51,14 @@ func operands(args []string) []string {
 // request describes the command to the worker, apart from its revisions.
 func (c *command) request() *gitcall.Request {
 	request := &gitcall.Request{
-		ReadsPaths: c.history || c.describes, ChecksOut: c.checksOut, Parents: c.parents,
+		ReadsPaths: c.history || c.describes || c.name == "mv", ChecksOut: c.checksOut, Parents: c.parents,
 		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions || readsNames(c.name, c.args),
 		Listed: c.listedDirs(), ShowsIDs: c.showsIDs, ShowsContent: c.showsContent(),
 		ShowsTrees: c.name == "show" || (c.name == "cat-file" || c.name == "rev-parse") && c.showsIDs,
 		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	request.OnlyPaths, request.NoSubmodules = c.writesOnlyPaths(), strings.HasPrefix(c.name, "submodule")
+	request.KeepsFiles = c.keepsOtherFiles()
 	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
 	for _, word := range operands(c.args) {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
