@@ -2562,7 +2562,9 @@ type ImportFile struct {
 	// If set, conflict unless the path now has this content, or already has the new one. Empty means no file.
 	ExpectSha256 []byte `protobuf:"bytes,6,opt,name=expect_sha256,json=expectSha256,proto3,oneof" json:"expect_sha256,omitempty"`
 	// The content is a rewrite of the file at the header's base, and merges with later edits under the file's rule.
-	Merge         bool `protobuf:"varint,7,opt,name=merge,proto3" json:"merge,omitempty"`
+	Merge bool `protobuf:"varint,7,opt,name=merge,proto3" json:"merge,omitempty"`
+	// Of two new files, the one with the higher order gets the later modification time.
+	Order         uint32 `protobuf:"varint,8,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2644,6 +2646,13 @@ func (x *ImportFile) GetMerge() bool {
 		return x.Merge
 	}
 	return false
+}
+
+func (x *ImportFile) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
 }
 
 type ImportResult struct {
@@ -5517,7 +5526,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05_base\"T\n" +
 	"\x11ImportReservation\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12)\n" +
-	"\x10context_prefixes\x18\x02 \x03(\tR\x0fcontextPrefixes\"\xc6\x01\n" +
+	"\x10context_prefixes\x18\x02 \x03(\tR\x0fcontextPrefixes\"\xdc\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -5526,7 +5535,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12(\n" +
 	"\rexpect_sha256\x18\x06 \x01(\fH\x00R\fexpectSha256\x88\x01\x01\x12\x14\n" +
-	"\x05merge\x18\a \x01(\bR\x05mergeB\x10\n" +
+	"\x05merge\x18\a \x01(\bR\x05merge\x12\x14\n" +
+	"\x05order\x18\b \x01(\rR\x05orderB\x10\n" +
 	"\x0e_expect_sha256\"\xc0\x01\n" +
 	"\fImportResult\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x18\n" +

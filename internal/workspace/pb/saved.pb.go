@@ -318,6 +318,9 @@ type SavedBranch struct {
 	DroppedWrites []*Dropped `protobuf:"bytes,30,rep,name=dropped_writes,json=droppedWrites,proto3" json:"dropped_writes,omitempty"`
 	StaleSince    uint64     `protobuf:"varint,31,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
 	Listed        []string   `protobuf:"bytes,32,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The times of the branch's own writes begin here. It is zero if there are none, and from release 0.4.
+	OwnTimesNs    int64           `protobuf:"varint,40,opt,name=own_times_ns,json=ownTimesNs,proto3" json:"own_times_ns,omitempty"`
+	Arrivals      []*SavedArrival `protobuf:"bytes,41,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +481,97 @@ func (x *SavedBranch) GetListed() []string {
 	return nil
 }
 
+func (x *SavedBranch) GetOwnTimesNs() int64 {
+	if x != nil {
+		return x.OwnTimesNs
+	}
+	return 0
+}
+
+func (x *SavedBranch) GetArrivals() []*SavedArrival {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// The commits that a refresh or repair brought in, and the times that were set aside for their files.
+type SavedArrival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seen          uint64                 `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	FirstNs       int64                  `protobuf:"varint,3,opt,name=first_ns,json=firstNs,proto3" json:"first_ns,omitempty"`
+	LastNs        int64                  `protobuf:"varint,4,opt,name=last_ns,json=lastNs,proto3" json:"last_ns,omitempty"`
+	Whole         bool                   `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedArrival) Reset() {
+	*x = SavedArrival{}
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedArrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedArrival) ProtoMessage() {}
+
+func (x *SavedArrival) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedArrival.ProtoReflect.Descriptor instead.
+func (*SavedArrival) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedArrival) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+func (x *SavedArrival) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *SavedArrival) GetFirstNs() int64 {
+	if x != nil {
+		return x.FirstNs
+	}
+	return 0
+}
+
+func (x *SavedArrival) GetLastNs() int64 {
+	if x != nil {
+		return x.LastNs
+	}
+	return 0
+}
+
+func (x *SavedArrival) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 type SavedEntry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Path        string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -497,17 +591,21 @@ type SavedEntry struct {
 	Renames     []string               `protobuf:"bytes,15,rep,name=renames,proto3" json:"renames,omitempty"`
 	MergedAt    uint64                 `protobuf:"varint,16,opt,name=merged_at,json=mergedAt,proto3" json:"merged_at,omitempty"`
 	// It is among its parent's children.
-	Linked        bool `protobuf:"varint,17,opt,name=linked,proto3" json:"linked,omitempty"`
-	Probed        bool `protobuf:"varint,30,opt,name=probed,proto3" json:"probed,omitempty"`
-	TimeShown     bool `protobuf:"varint,18,opt,name=time_shown,json=timeShown,proto3" json:"time_shown,omitempty"`
-	Updated       bool `protobuf:"varint,19,opt,name=updated,proto3" json:"updated,omitempty"`
+	Linked        bool  `protobuf:"varint,17,opt,name=linked,proto3" json:"linked,omitempty"`
+	Probed        bool  `protobuf:"varint,30,opt,name=probed,proto3" json:"probed,omitempty"`
+	TimeShown     bool  `protobuf:"varint,18,opt,name=time_shown,json=timeShown,proto3" json:"time_shown,omitempty"`
+	Updated       bool  `protobuf:"varint,19,opt,name=updated,proto3" json:"updated,omitempty"`
+	ShownNs       int64 `protobuf:"varint,40,opt,name=shown_ns,json=shownNs,proto3" json:"shown_ns,omitempty"`
+	Vacated       bool  `protobuf:"varint,41,opt,name=vacated,proto3" json:"vacated,omitempty"`
+	Follows       bool  `protobuf:"varint,42,opt,name=follows,proto3" json:"follows,omitempty"`
+	Indexed       bool  `protobuf:"varint,43,opt,name=indexed,proto3" json:"indexed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedEntry) Reset() {
 	*x = SavedEntry{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +617,7 @@ func (x *SavedEntry) String() string {
 func (*SavedEntry) ProtoMessage() {}
 
 func (x *SavedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +630,7 @@ func (x *SavedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedEntry.ProtoReflect.Descriptor instead.
 func (*SavedEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedEntry) GetPath() string {
@@ -675,6 +773,34 @@ func (x *SavedEntry) GetUpdated() bool {
 	return false
 }
 
+func (x *SavedEntry) GetShownNs() int64 {
+	if x != nil {
+		return x.ShownNs
+	}
+	return 0
+}
+
+func (x *SavedEntry) GetVacated() bool {
+	if x != nil {
+		return x.Vacated
+	}
+	return false
+}
+
+func (x *SavedEntry) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+func (x *SavedEntry) GetIndexed() bool {
+	if x != nil {
+		return x.Indexed
+	}
+	return false
+}
+
 type SavedFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mode  uint32                 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
@@ -685,13 +811,14 @@ type SavedFile struct {
 	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	MtimeNs       int64  `protobuf:"varint,6,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
 	OwnTime       bool   `protobuf:"varint,7,opt,name=own_time,json=ownTime,proto3" json:"own_time,omitempty"`
+	WrittenNs     int64  `protobuf:"varint,8,opt,name=written_ns,json=writtenNs,proto3" json:"written_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedFile) Reset() {
 	*x = SavedFile{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +830,7 @@ func (x *SavedFile) String() string {
 func (*SavedFile) ProtoMessage() {}
 
 func (x *SavedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +843,7 @@ func (x *SavedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFile.ProtoReflect.Descriptor instead.
 func (*SavedFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedFile) GetMode() uint32 {
@@ -768,6 +895,13 @@ func (x *SavedFile) GetOwnTime() bool {
 	return false
 }
 
+func (x *SavedFile) GetWrittenNs() int64 {
+	if x != nil {
+		return x.WrittenNs
+	}
+	return 0
+}
+
 type SavedSearch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *Search                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -780,7 +914,7 @@ type SavedSearch struct {
 
 func (x *SavedSearch) Reset() {
 	*x = SavedSearch{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +926,7 @@ func (x *SavedSearch) String() string {
 func (*SavedSearch) ProtoMessage() {}
 
 func (x *SavedSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +939,7 @@ func (x *SavedSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch.ProtoReflect.Descriptor instead.
 func (*SavedSearch) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SavedSearch) GetSpec() *Search {
@@ -840,7 +974,7 @@ type SavedDebt struct {
 
 func (x *SavedDebt) Reset() {
 	*x = SavedDebt{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +986,7 @@ func (x *SavedDebt) String() string {
 func (*SavedDebt) ProtoMessage() {}
 
 func (x *SavedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +999,7 @@ func (x *SavedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDebt.ProtoReflect.Descriptor instead.
 func (*SavedDebt) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedDebt) GetStale() *SavedStale {
@@ -897,7 +1031,7 @@ type SavedStale struct {
 
 func (x *SavedStale) Reset() {
 	*x = SavedStale{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1043,7 @@ func (x *SavedStale) String() string {
 func (*SavedStale) ProtoMessage() {}
 
 func (x *SavedStale) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1056,7 @@ func (x *SavedStale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedStale.ProtoReflect.Descriptor instead.
 func (*SavedStale) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SavedStale) GetPath() string {
@@ -988,7 +1122,7 @@ type SavedMove struct {
 
 func (x *SavedMove) Reset() {
 	*x = SavedMove{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1134,7 @@ func (x *SavedMove) String() string {
 func (*SavedMove) ProtoMessage() {}
 
 func (x *SavedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1147,7 @@ func (x *SavedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMove.ProtoReflect.Descriptor instead.
 func (*SavedMove) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedMove) GetExplored() []byte {
@@ -1097,7 +1231,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1243,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1256,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedCalls) GetCommands() []*SavedCalls_Command {
@@ -1189,7 +1323,7 @@ type SavedRepository_Commit struct {
 
 func (x *SavedRepository_Commit) Reset() {
 	*x = SavedRepository_Commit{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1335,7 @@ func (x *SavedRepository_Commit) String() string {
 func (*SavedRepository_Commit) ProtoMessage() {}
 
 func (x *SavedRepository_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1404,7 @@ type SavedSearch_OwnPath struct {
 
 func (x *SavedSearch_OwnPath) Reset() {
 	*x = SavedSearch_OwnPath{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1416,7 @@ func (x *SavedSearch_OwnPath) String() string {
 func (*SavedSearch_OwnPath) ProtoMessage() {}
 
 func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1429,7 @@ func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch_OwnPath.ProtoReflect.Descriptor instead.
 func (*SavedSearch_OwnPath) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5, 0}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *SavedSearch_OwnPath) GetPath() string {
@@ -1332,7 +1466,7 @@ type SavedCalls_Command struct {
 
 func (x *SavedCalls_Command) Reset() {
 	*x = SavedCalls_Command{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1478,7 @@ func (x *SavedCalls_Command) String() string {
 func (*SavedCalls_Command) ProtoMessage() {}
 
 func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1491,7 @@ func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls_Command.ProtoReflect.Descriptor instead.
 func (*SavedCalls_Command) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9, 1}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *SavedCalls_Command) GetCall() string {
@@ -1436,7 +1570,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12#\n" +
 	"\rimported_tree\x18\x04 \x01(\fR\fimportedTree\x12\x12\n" +
 	"\x04dirs\x18\x05 \x03(\tR\x04dirs\x12\x12\n" +
-	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xaa\x05\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\x8a\x06\n" +
 	"\vSavedBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.branchyard.cluster.SavedEntryR\aentries\x12\x1f\n" +
@@ -1459,7 +1593,16 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x0edropped_writes\x18\x1e \x03(\v2\x1b.branchyard.cluster.DroppedR\rdroppedWrites\x12\x1f\n" +
 	"\vstale_since\x18\x1f \x01(\x04R\n" +
 	"staleSince\x12\x16\n" +
-	"\x06listed\x18  \x03(\tR\x06listed\"\xeb\x04\n" +
+	"\x06listed\x18  \x03(\tR\x06listed\x12 \n" +
+	"\fown_times_ns\x18( \x01(\x03R\n" +
+	"ownTimesNs\x12<\n" +
+	"\barrivals\x18) \x03(\v2 .branchyard.cluster.SavedArrivalR\barrivals\"\x80\x01\n" +
+	"\fSavedArrival\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\x04R\x04seen\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
+	"\bfirst_ns\x18\x03 \x01(\x03R\afirstNs\x12\x17\n" +
+	"\alast_ns\x18\x04 \x01(\x03R\x06lastNs\x12\x14\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xd4\x05\n" +
 	"\n" +
 	"SavedEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
@@ -1485,7 +1628,11 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x06probed\x18\x1e \x01(\bR\x06probed\x12\x1d\n" +
 	"\n" +
 	"time_shown\x18\x12 \x01(\bR\ttimeShown\x12\x18\n" +
-	"\aupdated\x18\x13 \x01(\bR\aupdated\"\xb6\x01\n" +
+	"\aupdated\x18\x13 \x01(\bR\aupdated\x12\x19\n" +
+	"\bshown_ns\x18( \x01(\x03R\ashownNs\x12\x18\n" +
+	"\avacated\x18) \x01(\bR\avacated\x12\x18\n" +
+	"\afollows\x18* \x01(\bR\afollows\x12\x18\n" +
+	"\aindexed\x18+ \x01(\bR\aindexed\"\xd5\x01\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x10\n" +
@@ -1493,7 +1640,9 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\bby_entry\x18\x04 \x01(\bR\abyEntry\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x19\n" +
 	"\bmtime_ns\x18\x06 \x01(\x03R\amtimeNs\x12\x19\n" +
-	"\bown_time\x18\a \x01(\bR\aownTime\"\xd7\x01\n" +
+	"\bown_time\x18\a \x01(\bR\aownTime\x12\x1d\n" +
+	"\n" +
+	"written_ns\x18\b \x01(\x03R\twrittenNs\"\xd7\x01\n" +
 	"\vSavedSearch\x12.\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1a.branchyard.cluster.SearchR\x04spec\x129\n" +
 	"\x03own\x18\x02 \x03(\v2'.branchyard.cluster.SavedSearch.OwnPathR\x03own\x12\x16\n" +
@@ -1559,62 +1708,64 @@ func file_branchyard_cluster_saved_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_saved_proto_rawDescData
 }
 
-var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedRun)(nil),               // 0: branchyard.cluster.SavedRun
 	(*SavedRepository)(nil),        // 1: branchyard.cluster.SavedRepository
 	(*SavedBranch)(nil),            // 2: branchyard.cluster.SavedBranch
-	(*SavedEntry)(nil),             // 3: branchyard.cluster.SavedEntry
-	(*SavedFile)(nil),              // 4: branchyard.cluster.SavedFile
-	(*SavedSearch)(nil),            // 5: branchyard.cluster.SavedSearch
-	(*SavedDebt)(nil),              // 6: branchyard.cluster.SavedDebt
-	(*SavedStale)(nil),             // 7: branchyard.cluster.SavedStale
-	(*SavedMove)(nil),              // 8: branchyard.cluster.SavedMove
-	(*SavedCalls)(nil),             // 9: branchyard.cluster.SavedCalls
-	(*SavedRepository_Commit)(nil), // 10: branchyard.cluster.SavedRepository.Commit
-	(*SavedSearch_OwnPath)(nil),    // 11: branchyard.cluster.SavedSearch.OwnPath
-	nil,                            // 12: branchyard.cluster.SavedCalls.ExtensionsEntry
-	(*SavedCalls_Command)(nil),     // 13: branchyard.cluster.SavedCalls.Command
-	(*api.RunSpec)(nil),            // 14: branchyard.v1.RunSpec
-	(*Mutation)(nil),               // 15: branchyard.cluster.Mutation
-	(*Dropped)(nil),                // 16: branchyard.cluster.Dropped
-	(*Entry)(nil),                  // 17: branchyard.cluster.Entry
-	(*Search)(nil),                 // 18: branchyard.cluster.Search
-	(*Output)(nil),                 // 19: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),     // 20: branchyard.v1.BranchConflict
-	(*api.OutputFrame)(nil),        // 21: branchyard.v1.OutputFrame
+	(*SavedArrival)(nil),           // 3: branchyard.cluster.SavedArrival
+	(*SavedEntry)(nil),             // 4: branchyard.cluster.SavedEntry
+	(*SavedFile)(nil),              // 5: branchyard.cluster.SavedFile
+	(*SavedSearch)(nil),            // 6: branchyard.cluster.SavedSearch
+	(*SavedDebt)(nil),              // 7: branchyard.cluster.SavedDebt
+	(*SavedStale)(nil),             // 8: branchyard.cluster.SavedStale
+	(*SavedMove)(nil),              // 9: branchyard.cluster.SavedMove
+	(*SavedCalls)(nil),             // 10: branchyard.cluster.SavedCalls
+	(*SavedRepository_Commit)(nil), // 11: branchyard.cluster.SavedRepository.Commit
+	(*SavedSearch_OwnPath)(nil),    // 12: branchyard.cluster.SavedSearch.OwnPath
+	nil,                            // 13: branchyard.cluster.SavedCalls.ExtensionsEntry
+	(*SavedCalls_Command)(nil),     // 14: branchyard.cluster.SavedCalls.Command
+	(*api.RunSpec)(nil),            // 15: branchyard.v1.RunSpec
+	(*Mutation)(nil),               // 16: branchyard.cluster.Mutation
+	(*Dropped)(nil),                // 17: branchyard.cluster.Dropped
+	(*Entry)(nil),                  // 18: branchyard.cluster.Entry
+	(*Search)(nil),                 // 19: branchyard.cluster.Search
+	(*Output)(nil),                 // 20: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 21: branchyard.v1.BranchConflict
+	(*api.OutputFrame)(nil),        // 22: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
-	7,  // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
-	7,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
-	8,  // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
+	8,  // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
+	8,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
+	9,  // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
 	1,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
-	14, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
-	10, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
-	3,  // 7: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
-	5,  // 8: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
-	15, // 9: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
-	6,  // 10: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	16, // 11: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
-	17, // 12: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	17, // 13: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	4,  // 14: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	18, // 15: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	11, // 16: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	7,  // 17: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	19, // 18: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	19, // 19: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	9,  // 20: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	13, // 21: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	20, // 22: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	12, // 23: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	21, // 24: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
+	11, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
+	4,  // 7: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
+	6,  // 8: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
+	16, // 9: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
+	7,  // 10: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
+	17, // 11: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
+	3,  // 12: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
+	18, // 13: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	18, // 14: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	5,  // 15: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	19, // 16: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	12, // 17: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	8,  // 18: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	20, // 19: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	20, // 20: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	10, // 21: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	14, // 22: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	21, // 23: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	13, // 24: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	22, // 25: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }
@@ -1632,7 +1783,7 @@ func file_branchyard_cluster_saved_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_saved_proto_rawDesc), len(file_branchyard_cluster_saved_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
