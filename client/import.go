@@ -27,6 +27,8 @@ type File struct {
 	ExpectSHA256 []byte
 	// Merge says that the content is a rewrite of the file at the header's base, which merges with later edits under its rule.
 	Merge bool
+	// Of two new files, the one with the higher Order gets the later modification time.
+	Order uint32
 
 	// unchanged says that the file is as the header's base has it. The import conflicts if it does not stay so.
 	unchanged bool
@@ -124,7 +126,10 @@ func (s *importSender) sendFile(file File) error {
 		}
 		defer content.Close()
 	}
-	piece := &api.ImportFile{Path: api.QuotePath(file.Path), Delete: file.Delete, Mode: file.Mode, Size: uint64(file.Size), ExpectSha256: file.ExpectSHA256, Merge: file.Merge}
+	piece := &api.ImportFile{
+		Path: api.QuotePath(file.Path), Delete: file.Delete, Mode: file.Mode, Size: uint64(file.Size),
+		ExpectSha256: file.ExpectSHA256, Merge: file.Merge, Order: file.Order,
+	}
 	for offset := int64(0); ; piece = (&api.ImportFile{}) {
 		end := min(offset+batchBytes, file.Size)
 		if content == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,8 @@ type importer struct {
 	seen     *storeclient.Snapshot
 	ordinals atomic.Uint32
 	chunks   uint32
+	// beganNs is the time that files are given, whichever part they are in.
+	beganNs int64
 	// held is the part that goes in the commit itself.
 	held part
 	// reads are the keys that the commit depends on, besides those that its mutations imply.
@@ -142,6 +145,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		i := &importer{
 			ownRun: run, rules: rules, hasBase: header.Base != nil, base: g.stores.At(tenant.Name, run.fork), result: result, policy: sync.OnceValues(run.policy),
 			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},
+			beganNs: time.Now().UnixNano(),
 		}
 		if early.base != nil && *early.base < run.fork {
 			i.seen = new(g.stores.At(tenant.Name, *early.base))

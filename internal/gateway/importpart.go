@@ -56,8 +56,8 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 		return err
 	}
 	var unexpected []string
-	now := time.Now().UnixNano()
 	for n, file := range p.files {
+		now := i.beganNs + int64(file.order)*filetime.Step
 		if m, err := i.editOf(ctx, file, seen[n], present[n], now); err != nil {
 			return err
 		} else if m != nil {

@@ -29,6 +29,7 @@ type uploaded struct {
 	mode   uint32
 	expect []byte
 	merge  bool
+	order  uint32
 	size   uint64
 	data   []byte
 	spool  *os.File
@@ -105,7 +106,7 @@ func (u *upload) check(piece *api.ImportFile) (*uploaded, error) {
 	}
 	file := &uploaded{
 		path: path, delete: piece.Delete, mode: cmp.Or(piece.Mode, 0o644), expect: piece.ExpectSha256, merge: piece.Merge,
-		size: cmp.Or(piece.Size, uint64(len(piece.Data))), data: piece.Data,
+		size: cmp.Or(piece.Size, uint64(len(piece.Data))), data: piece.Data, order: piece.Order,
 	}
 	if file.mode&syscall.S_IFMT == 0 {
 		file.mode |= syscall.S_IFREG

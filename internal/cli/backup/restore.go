@@ -35,6 +35,8 @@ type Backup struct {
 	path     string
 	manifest manifest
 	hasQueue bool
+	// ages has those of the files, in order and each once.
+	ages []age
 	// submodules are the context keys that belong to the tree, and so are restored with the files, as far as they fit.
 	submodules []*api.ContextEntry
 }
@@ -50,6 +52,7 @@ func Open(path string) (*Backup, error) {
 			return io.EOF
 		case strings.HasPrefix(header.Name, filePrefix):
 			b.Files++
+			b.ages = append(b.ages, ageOf(header))
 		case header.Name == queueName:
 			b.hasQueue = true
 			b.noteQueueKey(header.PAXRecords[keyRecord])
@@ -74,7 +77,8 @@ func Open(path string) (*Backup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
 	}
-	b.Version = b.manifest.Version
+	slices.SortFunc(b.ages, age.compare)
+	b.Version, b.ages = b.manifest.Version, slices.Compact(b.ages)
 	return b, nil
 }
 
@@ -176,7 +180,8 @@ func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error
 				file.Mode, file.Size = syscall.S_IFREG|uint32(header.Mode), header.Size
 				file.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
 			}
-			if isFile && !yield(file, nil) {
+			order, _ := slices.BinarySearchFunc(b.ages, ageOf(header), age.compare)
+			if file.Order = uint32(order); isFile && !yield(file, nil) {
 				return stopped
 			}
 			return nil
