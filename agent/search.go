@@ -67,6 +67,8 @@ type Query struct {
 	// Portable leaves a file undecided if grep, git and rg may disagree about it, with each other or with package regexp.
 	// Spans extends that to which part of a line matches.
 	Portable, Spans bool
+	// Optional says that the caller reads the files itself if the search is refused. A check then does not fail for that.
+	Optional bool
 }
 
 // A HitKind says what a search found at a path.
@@ -112,7 +114,7 @@ func (q *Query) table() []queryField {
 		{"links", &q.Links}, {"dirs", &q.Dirs}, {"binary", &q.Binary}, {"decode", &q.Decode},
 		{"files", &q.Files}, {"counts", &q.Counts}, {"all", &q.All}, {"before", &q.Before}, {"after", &q.After}, {"max_count", &q.MaxCount},
 		{"unnumbered", &q.Unnumbered}, {"offsets", &q.Offsets}, {"times", &q.Times}, {"portable", &q.Portable}, {"spans", &q.Spans},
-		{"versions", &q.Versions},
+		{"versions", &q.Versions}, {"optional", &q.Optional},
 	}
 }
 

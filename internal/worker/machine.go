@@ -59,6 +59,9 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
 	command.Layer, _ = c.Cache.(*buildcache.Layer)
+	if check, ok := c.Socket.(lifecycle.CheckSocket); ok {
+		command.Refused = check.Refused
+	}
 	if c.Image != "" {
 		release, err := m.useImage(ctx, c.Image, command)
 		if err != nil {

@@ -63,7 +63,11 @@ func (b *Branch) inherit(from *Branch) error {
 	b.data.awaited, b.data.own = maps.Clone(from.data.awaited), maps.Clone(from.data.own)
 	b.granted = from.grantedToCheck()
 	b.sealed = &Effects{Mutations: from.sealed.Mutations, spared: map[*entry]bool{}}
+	landing := landingPaths(from.sealed.Mutations)
 	for _, old := range from.entries {
+		if !landing[old.path] && !old.restsOnSnapshot() {
+			continue
+		}
 		e := b.entryAt(old.path)
 		e.base, e.reliance, e.dirRead, e.mergedAt = old.base, old.reliance, old.dirRead, old.mergedAt
 		e.namesRead, e.listing, e.listedAt = old.namesRead, old.listing, old.listedAt
@@ -91,6 +95,22 @@ func (b *Branch) inherit(from *Branch) error {
 		}
 	}
 	return nil
+}
+
+// landingPaths returns the keys that some mutations change, and every directory above them.
+func landingPaths(mutations []*pb.Mutation) map[string]bool {
+	paths := map[string]bool{"": true}
+	for _, m := range mutations {
+		for path := m.Key; !paths[path]; path = keys.Parent(path) {
+			paths[path] = true
+		}
+	}
+	return paths
+}
+
+// restsOnSnapshot reports whether an entry holds a read, or anything that is committed.
+func (e *entry) restsOnSnapshot() bool {
+	return e.reliance != unread || e.dirRead || e.namesRead || e.base.GetKind() != pb.Entry_MISSING
 }
 
 // grantedToCheck returns the files that the operator has changed. It leaves out one whose rule has a check that could

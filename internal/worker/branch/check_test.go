@@ -2,6 +2,7 @@ package branch_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -183,4 +184,19 @@ func TestTransplantingNeedsNoMemoryForWholeFiles(t *testing.T) {
 	if lost, files := w.Commit(b), w.Files(); lost != nil || files["NEWS"] != large+"good\n" || files["model"] != large || files["new.o"] != "x" {
 		t.Fatalf("lost %q, or left the wrong content", lost)
 	}
+}
+
+// Names past the first few thousand take memory, and the pool has enough for those of one branch.
+func TestTheAgentsScratchTakesNoRoomInACheck(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{Memory: memorypool.NewPool(8 << 20).For("red")})
+	for n := range 30_000 {
+		must(t, write(fmt.Sprint("build/", n), "")(b))
+	}
+	_, err := b.Seal()
+	must(t, err)
+	c, err := forCheck(t, w, b)
+	must(t, err)
+	_, err = c.ReadFile("n")
+	must(t, err)
 }

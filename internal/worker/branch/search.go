@@ -31,6 +31,8 @@ type recordedSearch struct {
 	key    keys.Key
 	scope  []keys.Key
 	memory int64
+	// inherited is set in a check for a search of the agent's, which uses up none of the check's own.
+	inherited bool
 	// own says of each changed path that the search came to whether the ignore files let it through.
 	own    map[ownPath]bool
 	edited map[string]editedHit
@@ -122,13 +124,15 @@ func (b *Branch) describe(query agent.Query) (*search.Search, *pb.Search, error)
 		spec.IgnoreFiles = append(spec.IgnoreFiles, own)
 	}
 	slices.SortFunc(spec.IgnoreFiles, func(x, y *pb.Search_IgnoreFile) int { return strings.Compare(x.Path, y.Path) })
-	size := spec.SizeVT()
+	count, size := 1, spec.SizeVT()
 	for _, earlier := range b.searches {
-		size += earlier.Spec.SizeVT()
+		if !earlier.inherited {
+			count, size = count+1, size+earlier.Spec.SizeVT()
+		}
 	}
 	return compiled, spec, withErrno(errors.Join(
 		limits.Check("the size of a search", int64(spec.SizeVT()), search.MaxSize),
-		limits.Check("the number of one attempt's searches", int64(len(b.searches)+1), maxSearches),
+		limits.Check("the number of one attempt's searches", int64(count), maxSearches),
 		limits.Check("the size of one attempt's searches", int64(size), maxSearchBytes)), syscall.EFBIG)
 }
 
@@ -322,7 +326,7 @@ func (b *Branch) inheritSearches(from *Branch) error {
 		if err != nil {
 			return err
 		}
-		b.keep(&recordedSearch{Result: result, key: s.key, scope: s.scope, own: maps.Clone(s.own), edited: maps.Clone(s.edited)})
+		b.keep(&recordedSearch{Result: result, key: s.key, scope: s.scope, inherited: true, own: maps.Clone(s.own), edited: maps.Clone(s.edited)})
 	}
 	return nil
 }

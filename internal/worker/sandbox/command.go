@@ -43,6 +43,8 @@ type Command struct {
 	// Restart, if set, is asked whether to start the program again after it was killed for lack of memory. Its other
 	// processes and its connections are gone by then, and its scratch space is as it left it.
 	Restart func() bool
+	// Refused, if set, hears of each error that the mount gives, and at the end of the kernel's limits that the command met.
+	Refused func(error)
 
 	// Tenant names the CPU group and the build cache.
 	Tenant string

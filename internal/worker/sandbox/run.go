@@ -15,6 +15,8 @@ var killed = Result{ExitCode: 128 + int(syscall.SIGKILL), Killed: true}
 
 // run runs one command in a ready sandbox.
 func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
+	s.running.Store(command)
+	defer s.running.Store(nil)
 	defer s.serve(ctx, command).stop()
 	streams, err := openStreams(command, s.initPID)
 	if err != nil {
@@ -28,6 +30,9 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	result, err := s.execute(ctx, command, streams.remote)
 	if s.temporary != nil {
 		result.ScratchFull = s.temporary.Check()
+	}
+	if err == nil && command.Refused != nil {
+		s.refused(s.kernelLimit())
 	}
 	if err != nil {
 		// Nothing of the command may run on once the caller has its answer.

@@ -71,6 +71,8 @@ type sandbox struct {
 	files *pool
 	// exited is how the last command ended.
 	exited confine.Report
+	// running is the command that it has now.
+	running atomic.Pointer[Command]
 }
 
 // create makes a sandbox and waits until it is ready. The error is ENOMEM if its tenant has no room for one.
@@ -105,6 +107,9 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	}
 	if s.group, err = s.tenant.NewSandbox(shape.limits.MemoryBytes, setup.Processes); err != nil {
 		return nil, err
+	}
+	if r.groups.Enabled() {
+		s.setup.Processes *= 2 // the kernel tries this limit before the group's, and counts only what the group refuses
 	}
 	s.setup.JoinFiles, s.setup.Group = s.group.JoinFiles(), s.group.Folder()
 	s.setup.GroupViews, s.setup.TopGroups = s.group.Views(), r.groups.Tops()
@@ -187,7 +192,7 @@ func (s *sandbox) setUp() (err error) {
 	if len(devices) > 0 {
 		s.device, err = mount.Open(devices[0], mount.Options{
 			Name: confine.BranchName, Missing: confine.MissingName, Owner: confine.AgentID, Program: s.program, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
-			Pause: freeze.Under(s.initPID, s.tenant.Charge).During,
+			Pause: freeze.Under(s.initPID, s.tenant.Charge).During, Refused: s.refused,
 		})
 	}
 	if err != nil {

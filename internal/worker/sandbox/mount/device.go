@@ -36,6 +36,8 @@ type Options struct {
 	Pause func(func()) error
 	// Charge hears of the CPU that serving costs.
 	Charge func(time.Duration)
+	// Refused, if set, hears of each error that a program is given.
+	Refused func(error)
 }
 
 // Device is a sandbox's FUSE connection, which serves one branch after another.

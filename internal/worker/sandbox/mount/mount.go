@@ -92,7 +92,11 @@ func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.
 		return fuse.Status(syscall.ESTALE)
 	}
 	m.asked = true
-	return fuse.Status(branch.Errno(serve(r)))
+	err := serve(r)
+	if refused := m.device.options.Refused; err != nil && refused != nil {
+		refused(err)
+	}
+	return fuse.Status(branch.Errno(err))
 }
 
 // locate returns a request that is about another node.

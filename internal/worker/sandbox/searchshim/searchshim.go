@@ -76,6 +76,10 @@ func Main(program string, args []string) int {
 		err = syscall.Exec(path, append([]string{program}, args...), os.Environ())
 	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", program, err)
+	asksIfInstalled := len(args) == 1 && (args[0] == "--version" || args[0] == "-V")
+	if client, err := agent.Dial(confine.SocketPath); err == nil && !asksIfInstalled {
+		_ = client.Unanswered(program) // it fails only if the attempt is over
+	}
 	return exitNotInstalled
 }
 
@@ -151,7 +155,7 @@ func (s *shim) search(query agent.Query, dir, operand string) (hits []agent.Hit,
 		}
 		s.ballast = make([]byte, 16<<20)
 	}
-	query.Path = dir
+	query.Path, query.Optional = dir, true
 	hits, err = s.searcher.Search(query)
 	// A program that searched its own output would repeat it.
 	if output, inside := s.inWorkspace(s.output); inside && len(query.Patterns) > 0 && (s.program == "rg" || s.program == "grep" && !query.Files && !query.Counts) {

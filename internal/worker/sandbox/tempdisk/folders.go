@@ -122,6 +122,9 @@ func (f *Folders) takeVolume() (*Volume, error) {
 	}
 }
 
+// HasVolume reports whether the folders have been given their volume.
+func (f *Folders) HasVolume() bool { return f.volume.Load() != nil }
+
 // Check returns an error if the disk has failed a command: it got no volume, or its files may have lost their content.
 func (f *Folders) Check() error {
 	if failure := f.failure.Load(); failure != nil {
