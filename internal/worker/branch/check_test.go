@@ -190,6 +190,7 @@ func TestTransplantingNeedsNoMemoryForWholeFiles(t *testing.T) {
 func TestTheAgentsScratchTakesNoRoomInACheck(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{Memory: memorypool.NewPool(8 << 20).For("red")})
+	_, _ = b.Stat("build") // it is missing, so nothing under it needs a read
 	for n := range 30_000 {
 		must(t, write(fmt.Sprint("build/", n), "")(b))
 	}
