@@ -94,7 +94,9 @@ type StartCampaignRequest struct {
 	// JSON lines, compressed with gzip. Each is {"id", "command": [...], "env": {...}, "message", "after": [ids]}.
 	LinesGzip []byte `protobuf:"bytes,3,opt,name=lines_gzip,json=linesGzip,proto3" json:"lines_gzip,omitempty"`
 	// How many of the campaign's runs may be under way at once. Zero means any number. Unset leaves it as it is.
-	Parallel      *uint32 `protobuf:"varint,4,opt,name=parallel,proto3,oneof" json:"parallel,omitempty"`
+	Parallel *uint32 `protobuf:"varint,4,opt,name=parallel,proto3,oneof" json:"parallel,omitempty"`
+	// The position of a Fence.
+	FencePosition uint64 `protobuf:"varint,5,opt,name=fence_position,json=fencePosition,proto3" json:"fence_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *StartCampaignRequest) GetLinesGzip() []byte {
 func (x *StartCampaignRequest) GetParallel() uint32 {
 	if x != nil && x.Parallel != nil {
 		return *x.Parallel
+	}
+	return 0
+}
+
+func (x *StartCampaignRequest) GetFencePosition() uint64 {
+	if x != nil {
+		return x.FencePosition
 	}
 	return 0
 }
@@ -743,13 +752,14 @@ var File_branchyard_v1_campaign_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_campaign_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbranchyard/v1/campaign.proto\x12\rbranchyard.v1\x1a\x17branchyard/v1/run.proto\"\xab\x01\n" +
+	"\x1cbranchyard/v1/campaign.proto\x12\rbranchyard.v1\x1a\x17branchyard/v1/run.proto\"\xd2\x01\n" +
 	"\x14StartCampaignRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\bdefaults\x18\x02 \x01(\v2\x16.branchyard.v1.RunSpecR\bdefaults\x12\x1d\n" +
 	"\n" +
 	"lines_gzip\x18\x03 \x01(\fR\tlinesGzip\x12\x1f\n" +
-	"\bparallel\x18\x04 \x01(\rH\x00R\bparallel\x88\x01\x01B\v\n" +
+	"\bparallel\x18\x04 \x01(\rH\x00R\bparallel\x88\x01\x01\x12%\n" +
+	"\x0efence_position\x18\x05 \x01(\x04R\rfencePositionB\v\n" +
 	"\t_parallel\"\x81\x01\n" +
 	"\x13StartCampaignResult\x123\n" +
 	"\bcampaign\x18\x01 \x01(\v2\x17.branchyard.v1.CampaignR\bcampaign\x12\x14\n" +

@@ -27,6 +27,7 @@ func (m *StartCampaignRequest) CloneVT() *StartCampaignRequest {
 	r := new(StartCampaignRequest)
 	r.Name = m.Name
 	r.Defaults = m.Defaults.CloneVT()
+	r.FencePosition = m.FencePosition
 	if rhs := m.LinesGzip; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -248,6 +249,9 @@ func (this *StartCampaignRequest) EqualVT(that *StartCampaignRequest) bool {
 		return false
 	}
 	if p, q := this.Parallel, that.Parallel; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.FencePosition != that.FencePosition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -570,6 +574,11 @@ func (m *StartCampaignRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencePosition))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Parallel != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Parallel))
@@ -1120,6 +1129,9 @@ func (m *StartCampaignRequest) SizeVT() (n int) {
 	if m.Parallel != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Parallel))
 	}
+	if m.FencePosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencePosition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1484,6 +1496,25 @@ func (m *StartCampaignRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Parallel = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencePosition", wireType)
+			}
+			m.FencePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2950,6 +2981,25 @@ func (m *StartCampaignRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Parallel = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencePosition", wireType)
+			}
+			m.FencePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

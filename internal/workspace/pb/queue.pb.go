@@ -33,8 +33,9 @@ type CampaignHeader struct {
 	Paused  bool          `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The runs with lower numbers are cancelled, unless they have ended.
 	CancelledBelow uint32 `protobuf:"varint,4,opt,name=cancelled_below,json=cancelledBelow,proto3" json:"cancelled_below,omitempty"`
-	// The fence id of the last pause, resume, cancel or retry, and a log index from while it was under way.
-	ControlId    string `protobuf:"bytes,5,opt,name=control_id,json=controlId,proto3" json:"control_id,omitempty"`
+	// The fence id of the last pause, resume, cancel or retry.
+	ControlId string `protobuf:"bytes,5,opt,name=control_id,json=controlId,proto3" json:"control_id,omitempty"`
+	// Only release 0.4 uses it.
 	ControlIndex uint64 `protobuf:"varint,6,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
 	// The runs with lower numbers may have started in a cluster from whose backup this one was restored.
 	RestoredBelow uint32 `protobuf:"varint,7,opt,name=restored_below,json=restoredBelow,proto3" json:"restored_below,omitempty"`
@@ -126,9 +127,11 @@ type QueueIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// For each run, how many predecessors it has. Their numbers follow one another in after.
-	AfterCounts   []uint32 `protobuf:"varint,2,rep,packed,name=after_counts,json=afterCounts,proto3" json:"after_counts,omitempty"`
-	After         []uint32 `protobuf:"varint,3,rep,packed,name=after,proto3" json:"after,omitempty"`
-	UnixNs        int64    `protobuf:"varint,4,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	AfterCounts []uint32 `protobuf:"varint,2,rep,packed,name=after_counts,json=afterCounts,proto3" json:"after_counts,omitempty"`
+	After       []uint32 `protobuf:"varint,3,rep,packed,name=after,proto3" json:"after,omitempty"`
+	UnixNs      int64    `protobuf:"varint,4,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	// None of them is a dry run, so an earlier dry run with one of the ids is no success.
+	MustCommit    bool `protobuf:"varint,5,opt,name=must_commit,json=mustCommit,proto3" json:"must_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +192,13 @@ func (x *QueueIndex) GetUnixNs() int64 {
 		return x.UnixNs
 	}
 	return 0
+}
+
+func (x *QueueIndex) GetMustCommit() bool {
+	if x != nil {
+		return x.MustCommit
+	}
+	return false
 }
 
 // QueueSpecs is what starting a batch's runs needs.
@@ -306,7 +316,9 @@ type QueueCall struct {
 	//	*QueueCall_Find
 	//	*QueueCall_List
 	//	*QueueCall_CancelAll
-	Call          isQueueCall_Call `protobuf_oneof:"call"`
+	Call isQueueCall_Call `protobuf_oneof:"call"`
+	// The caller has the tenant's token, and not the operator's.
+	ByTenant      bool `protobuf:"varint,10,opt,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +435,13 @@ func (x *QueueCall) GetCancelAll() *api.Empty {
 		}
 	}
 	return nil
+}
+
+func (x *QueueCall) GetByTenant() bool {
+	if x != nil {
+		return x.ByTenant
+	}
+	return false
 }
 
 type isQueueCall_Call interface {
@@ -723,19 +742,21 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\n" +
 	"control_id\x18\x05 \x01(\tR\tcontrolId\x12#\n" +
 	"\rcontrol_index\x18\x06 \x01(\x04R\fcontrolIndex\x12%\n" +
-	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\"p\n" +
+	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\"\x91\x01\n" +
 	"\n" +
 	"QueueIndex\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12!\n" +
 	"\fafter_counts\x18\x02 \x03(\rR\vafterCounts\x12\x14\n" +
 	"\x05after\x18\x03 \x03(\rR\x05after\x12\x17\n" +
-	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\"T\n" +
+	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\x12\x1f\n" +
+	"\vmust_commit\x18\x05 \x01(\bR\n" +
+	"mustCommit\"T\n" +
 	"\n" +
 	"QueueSpecs\x122\n" +
 	"\bdefaults\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\bdefaults\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\fR\x04runs\"#\n" +
 	"\rQueueOutcomes\x12\x12\n" +
-	"\x04runs\x18\x01 \x03(\rR\x04runs\"\xd4\x03\n" +
+	"\x04runs\x18\x01 \x03(\rR\x04runs\"\xf1\x03\n" +
 	"\tQueueCall\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12*\n" +
@@ -746,7 +767,9 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\x04find\x18\a \x01(\v2\x1e.branchyard.cluster.FindQueuedH\x00R\x04find\x124\n" +
 	"\x04list\x18\b \x01(\v2\x1e.branchyard.cluster.ListQueuedH\x00R\x04list\x125\n" +
 	"\n" +
-	"cancel_all\x18\t \x01(\v2\x14.branchyard.v1.EmptyH\x00R\tcancelAllB\x06\n" +
+	"cancel_all\x18\t \x01(\v2\x14.branchyard.v1.EmptyH\x00R\tcancelAll\x12\x1b\n" +
+	"\tby_tenant\x18\n" +
+	" \x01(\bR\bbyTenantB\x06\n" +
 	"\x04call\"b\n" +
 	"\n" +
 	"FindQueued\x12\x1a\n" +

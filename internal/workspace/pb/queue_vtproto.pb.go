@@ -56,6 +56,7 @@ func (m *QueueIndex) CloneVT() *QueueIndex {
 	}
 	r := new(QueueIndex)
 	r.UnixNs = m.UnixNs
+	r.MustCommit = m.MustCommit
 	if rhs := m.Ids; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -142,6 +143,7 @@ func (m *QueueCall) CloneVT() *QueueCall {
 	r := new(QueueCall)
 	r.Tenant = m.Tenant
 	r.ConfigEpoch = m.ConfigEpoch
+	r.ByTenant = m.ByTenant
 	if m.Call != nil {
 		r.Call = m.Call.(interface{ CloneVT() isQueueCall_Call }).CloneVT()
 	}
@@ -441,6 +443,9 @@ func (this *QueueIndex) EqualVT(that *QueueIndex) bool {
 	if this.UnixNs != that.UnixNs {
 		return false
 	}
+	if this.MustCommit != that.MustCommit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -528,6 +533,9 @@ func (this *QueueCall) EqualVT(that *QueueCall) bool {
 		return false
 	}
 	if this.ConfigEpoch != that.ConfigEpoch {
+		return false
+	}
+	if this.ByTenant != that.ByTenant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1006,6 +1014,16 @@ func (m *QueueIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MustCommit {
+		i--
+		if m.MustCommit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UnixNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixNs))
 		i--
@@ -1218,6 +1236,16 @@ func (m *QueueCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ByTenant {
+		i--
+		if m.ByTenant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ConfigEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigEpoch))
@@ -1800,6 +1828,9 @@ func (m *QueueIndex) SizeVT() (n int) {
 	if m.UnixNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixNs))
 	}
+	if m.MustCommit {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1862,6 +1893,9 @@ func (m *QueueCall) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Call.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.ByTenant {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2559,6 +2593,26 @@ func (m *QueueIndex) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustCommit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3282,6 +3336,26 @@ func (m *QueueCall) UnmarshalVT(dAtA []byte) error {
 				m.Call = &QueueCall_CancelAll{CancelAll: v}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByTenant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByTenant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4330,6 +4404,26 @@ func (m *QueueIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustCommit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5056,6 +5150,26 @@ func (m *QueueCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &QueueCall_CancelAll{CancelAll: v}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByTenant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByTenant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

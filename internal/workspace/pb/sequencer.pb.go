@@ -1286,7 +1286,9 @@ type Accept struct {
 	// With bookkeeping: the tenant's quota of bytes refuses it too.
 	NeedsBytes bool `protobuf:"varint,130,opt,name=needs_bytes,json=needsBytes,proto3" json:"needs_bytes,omitempty"`
 	// Take over this attempt from its worker. Nothing else is accepted.
-	Move          *Move `protobuf:"bytes,131,opt,name=move,proto3" json:"move,omitempty"`
+	Move *Move `protobuf:"bytes,131,opt,name=move,proto3" json:"move,omitempty"`
+	// A new run is refused unless this is still open. It has no id.
+	Fence         *Fence `protobuf:"bytes,190,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1459,13 @@ func (x *Accept) GetNeedsBytes() bool {
 func (x *Accept) GetMove() *Move {
 	if x != nil {
 		return x.Move
+	}
+	return nil
+}
+
+func (x *Accept) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -2869,7 +2878,9 @@ func (x *TenantUse) GetCommitLag() float32 {
 type GetHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Keep the history that is retained or in use, for a minute. The answer's horizon is where that begins.
-	Pin           bool `protobuf:"varint,1,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pin bool `protobuf:"varint,1,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Close the request's fence.
+	ClosesFence   bool `protobuf:"varint,190,opt,name=closes_fence,json=closesFence,proto3" json:"closes_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2907,6 +2918,13 @@ func (*GetHead) Descriptor() ([]byte, []int) {
 func (x *GetHead) GetPin() bool {
 	if x != nil {
 		return x.Pin
+	}
+	return false
+}
+
+func (x *GetHead) GetClosesFence() bool {
+	if x != nil {
+		return x.ClosesFence
 	}
 	return false
 }
@@ -3430,7 +3448,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xe0\x04\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x92\x05\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -3455,7 +3473,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x03try\x18\xa0\x01 \x01(\rR\x03try\x12 \n" +
 	"\vneeds_bytes\x18\x82\x01 \x01(\bR\n" +
 	"needsBytes\x12-\n" +
-	"\x04move\x18\x83\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\"\x99\x01\n" +
+	"\x04move\x18\x83\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\x120\n" +
+	"\x05fence\x18\xbe\x01 \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"\x99\x01\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
@@ -3579,9 +3598,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tlive_runs\x18\x06 \x01(\rR\bliveRuns\x12\x18\n" +
 	"\arefused\x18\a \x01(\x04R\arefused\x12\x1d\n" +
 	"\n" +
-	"commit_lag\x18\x0f \x01(\x02R\tcommitLagJ\x04\b\x0e\x10\x0f\"\x1b\n" +
+	"commit_lag\x18\x0f \x01(\x02R\tcommitLagJ\x04\b\x0e\x10\x0f\"?\n" +
 	"\aGetHead\x12\x10\n" +
-	"\x03pin\x18\x01 \x01(\bR\x03pin\".\n" +
+	"\x03pin\x18\x01 \x01(\bR\x03pin\x12\"\n" +
+	"\fcloses_fence\x18\xbe\x01 \x01(\bR\vclosesFence\".\n" +
 	"\x06GetRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"5\n" +
@@ -3714,37 +3734,38 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	39, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
 	34, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
 	13, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
-	12, // 33: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
-	2,  // 34: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
-	14, // 35: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
-	10, // 36: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	40, // 37: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	34, // 38: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	41, // 39: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	16, // 40: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	42, // 41: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	18, // 42: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	43, // 43: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	10, // 44: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	34, // 45: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	41, // 46: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	41, // 47: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	16, // 48: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	44, // 49: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	16, // 50: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	45, // 51: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	24, // 52: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	25, // 53: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	23, // 54: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	46, // 55: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	46, // 56: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	47, // 57: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	48, // 58: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	3,  // 33: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
+	12, // 34: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
+	2,  // 35: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
+	14, // 36: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
+	10, // 37: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	40, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	34, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	41, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	16, // 41: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	42, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	18, // 43: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	43, // 44: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	10, // 45: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	34, // 46: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	41, // 47: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	41, // 48: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	16, // 49: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	44, // 50: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	16, // 51: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	45, // 52: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	24, // 53: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	25, // 54: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	23, // 55: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	46, // 56: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	46, // 57: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	47, // 58: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	48, // 59: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }

@@ -51,7 +51,9 @@ type Execute struct {
 	// The run is an open branch that leaves lost_worker.
 	Move *Move `protobuf:"bytes,130,opt,name=move,proto3" json:"move,omitempty"`
 	// The run may have taken snapshots before a backup was restored, so it is in their family from its start.
-	Restored      bool `protobuf:"varint,131,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,131,opt,name=restored,proto3" json:"restored,omitempty"`
+	// For a run from the durable queue. See Accept.
+	Fence         *Fence `protobuf:"bytes,190,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Execute) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *Execute) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
 }
 
 type Executed struct {
@@ -1247,7 +1256,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xb1\x03\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xe3\x03\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -1265,7 +1274,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\falso_kept_by\x18[ \x01(\x06R\n" +
 	"alsoKeptBy\x12-\n" +
 	"\x04move\x18\x82\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\x12\x1b\n" +
-	"\brestored\x18\x83\x01 \x01(\bR\brestored\"\xaf\x02\n" +
+	"\brestored\x18\x83\x01 \x01(\bR\brestored\x120\n" +
+	"\x05fence\x18\xbe\x01 \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +
@@ -1377,10 +1387,10 @@ var file_branchyard_cluster_worker_proto_goTypes = []any{
 	nil,                          // 16: branchyard.cluster.Latencies.CountsEntry
 	(*api.RunSpec)(nil),          // 17: branchyard.v1.RunSpec
 	(*Move)(nil),                 // 18: branchyard.cluster.Move
-	(Response_Status)(0),         // 19: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),          // 20: branchyard.v1.Receipt
-	(*Refusal)(nil),              // 21: branchyard.cluster.Refusal
-	(*Fence)(nil),                // 22: branchyard.cluster.Fence
+	(*Fence)(nil),                // 19: branchyard.cluster.Fence
+	(Response_Status)(0),         // 20: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),          // 21: branchyard.v1.Receipt
+	(*Refusal)(nil),              // 22: branchyard.cluster.Refusal
 	(*Mutation)(nil),             // 23: branchyard.cluster.Mutation
 	(*api.ExecRequest)(nil),      // 24: branchyard.v1.ExecRequest
 	(*api.ExecInputRequest)(nil), // 25: branchyard.v1.ExecInputRequest
@@ -1392,29 +1402,30 @@ var file_branchyard_cluster_worker_proto_goTypes = []any{
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
 	17, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
 	18, // 1: branchyard.cluster.Execute.move:type_name -> branchyard.cluster.Move
-	19, // 2: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	20, // 3: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	21, // 4: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
-	3,  // 5: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	14, // 6: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	22, // 7: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
-	23, // 8: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
-	15, // 9: branchyard.cluster.Kept.renames:type_name -> branchyard.cluster.Kept.Renames
-	8,  // 10: branchyard.cluster.Kept.dropped:type_name -> branchyard.cluster.Dropped
-	23, // 11: branchyard.cluster.Dropped.changes:type_name -> branchyard.cluster.Mutation
-	23, // 12: branchyard.cluster.Dropped.before:type_name -> branchyard.cluster.Mutation
-	24, // 13: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
-	25, // 14: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
-	26, // 15: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
-	27, // 16: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
-	28, // 17: branchyard.cluster.Drive.extend:type_name -> branchyard.v1.ExtendRequest
-	29, // 18: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
-	16, // 19: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 2: branchyard.cluster.Execute.fence:type_name -> branchyard.cluster.Fence
+	20, // 3: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	21, // 4: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	22, // 5: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	3,  // 6: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
+	14, // 7: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	19, // 8: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	23, // 9: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	15, // 10: branchyard.cluster.Kept.renames:type_name -> branchyard.cluster.Kept.Renames
+	8,  // 11: branchyard.cluster.Kept.dropped:type_name -> branchyard.cluster.Dropped
+	23, // 12: branchyard.cluster.Dropped.changes:type_name -> branchyard.cluster.Mutation
+	23, // 13: branchyard.cluster.Dropped.before:type_name -> branchyard.cluster.Mutation
+	24, // 14: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
+	25, // 15: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
+	26, // 16: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
+	27, // 17: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
+	28, // 18: branchyard.cluster.Drive.extend:type_name -> branchyard.v1.ExtendRequest
+	29, // 19: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
+	16, // 20: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_worker_proto_init() }
