@@ -118,6 +118,9 @@ func reissue(c cli.Call, cluster *identity.Cluster) error {
 	} else if caller.OldestRelease < upgrade.This {
 		return errors.New("some nodes have an older version than this program: upgrade or remove them first")
 	}
+	if err := checkCanRestart(cluster); err != nil {
+		return err
+	}
 	err = cluster.Edit(func() error {
 		cluster.Generation++
 		cluster.SplitKeys = true
@@ -140,6 +143,23 @@ func reissue(c cli.Call, cluster *identity.Cluster) error {
 		cancel()
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkCanRestart refuses a local cluster with a stopped sequencer, for which the others might wait once restarted.
+func checkCanRestart(cluster *identity.Cluster) error {
+	if !cluster.Local {
+		return nil
+	}
+	running, err := openLocal()
+	if err != nil {
+		return err
+	}
+	for _, voter := range running.WithRole(identity.Sequencer) {
+		if running.PID(voter.Name) == 0 {
+			return fmt.Errorf("%s is not running, and a restarted sequencer may need it: start or remove it first", voter.Name)
 		}
 	}
 	return nil

@@ -163,6 +163,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 		l.node.SetConfig(config)
 		close(l.view.Swap(&view{config, make(chan struct{})}).replaced)
 	}
+	l.node.ConfirmTrust(sent)
 	l.chooseGateway(time.Since(sent))
 	l.connectAhead()
 	select {

@@ -60,6 +60,10 @@ func (n *Node) mountEndpoints() {
 
 func (n *Node) adminOnly(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if err := n.checkTrustIsRecent(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		if !n.IsAdmin(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")) {
 			http.Error(w, "this needs the operator's token", http.StatusUnauthorized)
 			return

@@ -23,7 +23,7 @@ const signHedge = 50 * time.Millisecond
 // signerLasts is how long after one signature the next is expected to succeed.
 const signerLasts = time.Second
 
-// signHandshake is served by every sequencer, with or without a leader. See pki.SplitKey.
+// signHandshake is served by every sequencer that has lately heard from a leader. See pki.SplitKey.
 var signHandshake = rpc.Method[pb.Handshake, pb.Handshake]{
 	ID: 160, Name: "sign a handshake", From: []string{identity.Gateway},
 }
@@ -31,6 +31,9 @@ var signHandshake = rpc.Method[pb.Handshake, pb.Handshake]{
 func (n *Node) serveHandshake(_ context.Context, request *pb.Handshake) (*pb.Handshake, error) {
 	if len(n.Settings.SigningShare) == 0 {
 		return nil, fmt.Errorf("%s has no signing share: restart it with its new file", n.Name)
+	}
+	if err := n.checkTrustIsRecent(); err != nil {
+		return nil, err
 	}
 	signature, err := pki.SignHandshake(n.Settings.SigningShare, request.Seed, request.Digest)
 	return &pb.Handshake{Signature: signature}, err

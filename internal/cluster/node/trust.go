@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -22,10 +23,14 @@ import (
 // trustName is the file that keeps a node's trust while it reaches no leader: a SHA-256, then the message.
 const trustName = "TRUST"
 
+// trustLease is how long a node vouches for others by what a leader last told it.
+const trustLease = 10 * time.Second
+
 // trust is the newest pb.Trust that a node has heard.
 type trust struct {
-	current  atomic.Pointer[pb.Trust]
-	outdated atomic.Pointer[[]string] // see the function
+	current   atomic.Pointer[pb.Trust]
+	outdated  atomic.Pointer[[]string] // see the function
+	confirmed atomic.Pointer[time.Time]
 }
 
 // load passes over a file that is missing or damaged, since the first heartbeat brings the trust again.
@@ -71,18 +76,35 @@ func (t *trust) forDialling(config *tls.Config) *tls.Config {
 func (n *Node) SetConfig(config *pb.Config) {
 	n.config.Store(config)
 	if names := outdated(config); !slices.Equal(names, *n.trust.outdated.Swap(&names)) {
-		n.Server.SetDistrust(n.trust.refusal)
+		n.judgePeers()
 	}
 	next := config.Trust
 	if next.GetRevision() <= n.trust.current.Load().GetRevision() {
 		return
 	}
 	n.trust.current.Store(next)
-	n.Server.SetDistrust(n.trust.refusal)
+	n.judgePeers()
 	select {
 	case n.trustChanged <- struct{}{}:
 	default:
 	}
+}
+
+// judgePeers applies the trust to the open connections, in both directions.
+func (n *Node) judgePeers() {
+	n.Server.SetDistrust(n.trust.refusal)
+	n.Peers.VerifyAgain()
+}
+
+// ConfirmTrust notes that a leader with its majority had no newer trust, at some moment after a time.
+func (n *Node) ConfirmTrust(at time.Time) { n.trust.confirmed.Store(&at) }
+
+// checkTrustIsRecent fails if something may have been revoked for a while without this node knowing.
+func (n *Node) checkTrustIsRecent() error {
+	if at := n.trust.confirmed.Load(); at == nil || time.Since(*at) > trustLease {
+		return fmt.Errorf("%s reaches no leader, so it cannot tell what has been revoked", n.Name)
+	}
+	return nil
 }
 
 // keepTrust writes the trust whenever it changes, apart from the heartbeats, which a slow disk must not delay.
@@ -104,8 +126,11 @@ func (n *Node) keepTrust() {
 	}
 }
 
-// IsAdmin reports whether token is the operator's.
+// IsAdmin reports whether token is the operator's. A node that has never heard from a leader knows of none.
 func (n *Node) IsAdmin(token string) bool {
+	if n.trust.current.Load() == nil && n.config.Load() == nil {
+		return false
+	}
 	hashes, given := n.trust.current.Load().GetOperatorTokenHashes(), pki.HashToken(token)
 	if len(hashes) == 0 {
 		hashes = [][]byte{n.Settings.AdminTokenHash}

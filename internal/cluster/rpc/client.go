@@ -32,6 +32,7 @@ type Pool struct {
 	tls     *tls.Config
 	routes  map[string]string
 	clients sync.Map
+	dialled sync.Map // each open *tls.Conn
 	closed  atomic.Bool
 	// newlySilent says that some node has fallen silent at this tick. Only watch's goroutine uses it.
 	newlySilent bool
@@ -92,7 +93,20 @@ func (p *Pool) dial(ctx context.Context, address string) (*tls.Conn, error) {
 	// Closing the TLS layer would wait to send an alert to a peer that may be gone.
 	context.AfterFunc(ctx, func() { raw.Close() })
 	conn := tls.Client(newSocket(raw), p.tls)
+	p.dialled.Store(conn, nil)
+	context.AfterFunc(ctx, func() { p.dialled.Delete(conn) })
 	return conn, conn.HandshakeContext(soon)
+}
+
+// VerifyAgain closes the connections to servers that the pool's configuration would now refuse.
+func (p *Pool) VerifyAgain() {
+	for key := range p.dialled.Range {
+		go func(conn *tls.Conn) { // its state waits for a handshake that is under way
+			if state := conn.ConnectionState(); state.HandshakeComplete && p.tls.VerifyConnection(state) != nil {
+				conn.NetConn().Close()
+			}
+		}(key.(*tls.Conn))
+	}
 }
 
 // Close fails every call, now and later.

@@ -91,9 +91,11 @@ func (nm *nodeManager) drain(name string) error {
 	case node.Draining:
 		return nil
 	}
-	stays := func(other *pb.Node) bool { return other.Role == node.Role && other.Name != name && !other.Draining }
+	stays := func(other *pb.Node) bool {
+		return other.Role == node.Role && other.Name != name && !other.Draining && (!other.Lost || node.Lost || node.Role == roleWorker)
+	}
 	if (node.Role == roleWorker || node.Role == roleGateway) && !slices.ContainsFunc(nm.state.config.Nodes, stays) {
-		return fmt.Errorf("%s is the only %s that is not leaving: add another first", name, node.Role)
+		return fmt.Errorf("%s is the only %s that is not leaving or down: add or start another first", name, node.Role)
 	}
 	stores := nm.stores()
 	for i := range stores {
