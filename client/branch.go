@@ -146,7 +146,11 @@ func (b *Branch) RefreshTo(ctx context.Context, out io.Writer, arguments ...stri
 // or else a conflict: the branch is then still open, to be repaired and committed again.
 // After an *UnknownOutcomeError it is safe to call Commit again.
 func (b *Branch) Commit(ctx context.Context, message string) (*api.Receipt, *api.BranchConflict, error) {
-	reply, err := settle(ctx, b, service.Commit, &api.CommitRequest{Id: b.ID, Call: NewID(), Message: message})
+	request := &api.CommitRequest{Id: b.ID, Call: NewID(), Message: message, Confirms: true}
+	reply, err := settle(ctx, b, service.Commit, request)
+	if request.Heard = reply.GetConflict() != nil; request.Heard {
+		_, _ = settle(ctx, b, service.Commit, request) // at worst the next Commit repeats the conflict
+	}
 	return reply.GetReceipt(), reply.GetConflict(), err
 }
 

@@ -39,6 +39,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [protected-reads-and-patient-agents](protected-reads-and-patient-agents.md) | Why does a writer pass protected reads after a minute? |
 | [refresh](refresh.md) | How does an agent that works for minutes keep its work, and what does asking cost? |
 | [auto-apply](auto-apply.md) | How do agents whose builds read everything land side by side? |
+| [keeping-work-whole](keeping-work-whole.md) | Who may pay for a stale read, and what does a run keep in the middle of a repair? |
 | [snapshots](snapshots.md) | How does work outlive its run or its worker, and land only once? *Its moves are superseded by handing-over-a-branch* |
 | [handing-over-a-branch](handing-over-a-branch.md) | How does an open branch move, so that no failure of the move costs its work? |
 | [calls](calls.md) | How do nodes call each other? |

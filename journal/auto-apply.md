@@ -9,8 +9,7 @@ avoided that, but took two commands and a caller who stayed between them.
 | the cluster starts a second run | needs a durable link between them, and gives one request two receipts. Not built |
 | one run, whose second part applies what its first kept | **chosen.** The sequencer sees an ordinary attempt |
 
-What that costs: the changes are in the worker's memory between the parts. If the worker is lost, or the check passes its time limit, the agent's work is lost,
-where a separate dry run would have kept it. Every ending that is `aborted` for a conflict or a check keeps it.
+What that costs: the changes must be [stored between the parts](bugs/auto-apply-loses-finished-work.md), or a lost worker would take them along.
 
 **Measured** on the agents of [refresh](refresh.md), in one run each. The check reads all 300 files and takes 0.5 s.
 

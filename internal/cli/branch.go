@@ -153,6 +153,9 @@ func reportConflict(c Call, id string, conflict *api.BranchConflict) error {
 	}
 	for _, stale := range conflict.Stale {
 		fmt.Fprintf(c.OutOrStdout(), "# %s was changed at version %d by run %s\n%s", Inert(stale.Path), stale.Version, Inert(stale.Run), stale.Diff)
+		if stale.Dropped {
+			fmt.Fprintf(c.OutOrStdout(), "# Your change to %s was dropped.\n%s", Inert(stale.Path), stale.OwnDiff)
+		}
 		advice += "\n  " + Inert(stale.Path)
 	}
 	return exitError{exitStale, fmt.Errorf("branch %s has a conflict, and is still open. %s", Inert(id), advice)}

@@ -54,7 +54,11 @@ func (s diffStream) sendKept(ctx context.Context, fork storeclient.Snapshot, old
 		}
 		after = edited.Bytes()
 	}
-	for part := range slices.Chunk(after, diffPartBytes) {
+	return s.sendParts(after)
+}
+
+func (s diffStream) sendParts(side []byte) error {
+	for part := range slices.Chunk(side, diffPartBytes) {
 		if err := s.Send(&api.FileDiff{Part: part}); err != nil {
 			return err
 		}

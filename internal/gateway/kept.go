@@ -46,6 +46,14 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 		return err
 	}
 	defer g.pin(who, kept.Fork, 0)()
+	former := map[*pb.Mutation]*pb.Dropped{}
+	for _, dropped := range kept.Dropped {
+		if kept.Mutations = append(kept.Mutations, dropped.Changes...); dropped.Before != nil {
+			former[dropped.Changes[0]] = dropped
+		} else if stream.whole && len(dropped.Changes) == 0 {
+			return errContentNotKept
+		}
+	}
 	for _, m := range kept.Mutations {
 		if kind := changeKind(who, end.Receipt.Owner(), m); values && kind != "" && m.Op > pb.Mutation_DELETE_FILE {
 			change := &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Amount: m.Amount, Value: m.Value, ValueSize: uint64(len(m.Value))}
@@ -66,6 +74,10 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 		}
 		old, err := lookup(ctx, fork, paths, true)
 		for i := 0; i < len(group) && err == nil; i++ {
+			if dropped := former[group[i]]; dropped != nil {
+				err = stream.sendDropped(dropped)
+				continue
+			}
 			var diff *api.FileDiff
 			if diff, err = diffMutation(ctx, fork, old[i], group[i]); err == nil {
 				err = stream.Send(diff)
@@ -100,4 +112,31 @@ func diffMutation(ctx context.Context, fork storeclient.Snapshot, old *pb.Entry,
 		diff.After.Data = m.Body.GetInline()
 	}
 	return diff, err
+}
+
+var errContentNotKept = invalid("a conflict dropped some of the run's changes, and only their names were kept")
+
+// sendDropped sends the diff of a dropped change to a file, which has both of its sides.
+func (s diffStream) sendDropped(dropped *pb.Dropped) error {
+	before, after := dropped.Before, dropped.Changes[0]
+	diff := &api.FileDiff{Path: api.QuotePath(dropped.Name), ForkGone: dropped.Fork == 0}
+	if diff.DataOmitted = !before.HasContent() || !after.HasContent(); diff.DataOmitted && s.whole {
+		return errContentNotKept
+	}
+	diff.DataOmitted = diff.DataOmitted || max(before.Body.GetSize(), after.Body.GetSize()) > maxDiffSide
+	side := func(m *pb.Mutation) *api.File {
+		if m.Op == pb.Mutation_DELETE_FILE {
+			return nil
+		}
+		file := &api.File{Entry: &api.Entry{Path: diff.Path, Mode: m.Mode, Size: m.Body.GetSize()}}
+		if !diff.DataOmitted {
+			file.Data = m.Body.GetInline()
+		}
+		return file
+	}
+	diff.Before, diff.After = side(before), side(after)
+	if err := s.Send(diff); err != nil || !s.whole || !diff.DataOmitted {
+		return err
+	}
+	return cmp.Or(s.sendParts(before.Body.GetInline()), s.sendParts(after.Body.GetInline()))
 }

@@ -99,11 +99,21 @@ class OpenBranch(Run):
 
     def commit(self, message: str = "") -> Receipt:
         """Return the receipt, whatever the outcome, or raise `NeedsRepair` and stay open."""
-        return self._settle("Commit", {"id": self.id, "call": secrets.token_hex(12), "message": message})
+        request = {"id": self.id, "call": secrets.token_hex(12), "message": message, "confirms": True}
+        reply = self._settle("Commit", request)
+        if "receipt" in reply:
+            return Receipt.from_json(reply["receipt"])
+        with contextlib.suppress(ClusterError):  # at worst the next commit repeats the conflict
+            self._settle("Commit", request | {"heard": True})
+        changes = [Change(item.get("path", ""), int(item.get("version", 0)), item.get("run", ""), item.get("diff", ""),
+                          item.get("dropped", False), item.get("ownDiff", ""))
+                   for item in reply["conflict"].get("stale", [])]
+        raise NeedsRepair([Stale(*change[:4]) for change in changes], reply["conflict"].get("restarted", False),
+                          changes)
 
     def close(self) -> Receipt:
         """End the run as aborted, unless it has ended already. Its changes are kept for `apply`."""
-        return self._settle("Close", {"id": self.id})
+        return Receipt.from_json(self._settle("Close", {"id": self.id})["receipt"])
 
     def __enter__(self) -> OpenBranch:
         return self
@@ -111,15 +121,11 @@ class OpenBranch(Run):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _settle(self, method: str, request: dict[str, Any]) -> Receipt:
+    def _settle(self, method: str, request: dict[str, Any]) -> Any:
         pending = False
         while not (reply := self._cluster._transport.call(method, request, f"branch {self.id}", pending)):
             pending = True
-        if "receipt" in reply:
-            return Receipt.from_json(reply["receipt"])
-        stale = [Stale(item.get("path", ""), int(item.get("version", 0)), item.get("run", ""), item.get("diff", ""))
-                 for item in reply["conflict"].get("stale", [])]
-        raise NeedsRepair(stale, reply["conflict"].get("restarted", False))
+        return reply
 
 
 class Cluster:

@@ -1,6 +1,6 @@
 """What can go wrong in a call to a cluster. An agent that fails is not an error: its receipt says so."""
 
-from .branch import Stale
+from .branch import Change, Stale
 from .receipt import Receipt
 
 
@@ -38,9 +38,10 @@ class BranchEnded(ClusterError):
 class NeedsRepair(ClusterError):
     """An open branch lost to a conflict, and dropped its writes to what is `stale`. Read each again, then commit again.
 
+    `changes` has the same as a refresh gives it, with each dropped edit.
     If it has `restarted`, it is a fresh branch, and all of the work must be done again.
     """
 
-    def __init__(self, stale: list[Stale], restarted: bool) -> None:
+    def __init__(self, stale: list[Stale], restarted: bool, changes: list[Change] | None = None) -> None:
         super().__init__("aborted", f"another run changed {[item.path for item in stale]}")
-        self.stale, self.restarted = stale, restarted
+        self.stale, self.restarted, self.changes = stale, restarted, changes or []

@@ -80,6 +80,9 @@ func readKept(ctx context.Context, cluster *client.Client, run string) (*api.Rec
 	}
 	var attributes, others []*api.FileChange
 	err = cluster.Diff(ctx, &api.DiffRequest{Id: run, Whole: true}, func(diff *api.FileDiff) error {
+		if diff.ForkGone {
+			return fmt.Errorf("run %q changed %s as it was before a restore, and that no longer fits: use `apply --repair`", run, diff.Path)
+		}
 		change := &api.FileChange{Path: diff.Path, Version: math.MaxInt64, Kind: api.FileChange_KIND_DELETED}
 		if after := diff.After; after != nil {
 			change.Kind, change.Mode, change.Data = api.FileChange_KIND_WHOLE, after.Entry.Mode, after.Data

@@ -92,6 +92,7 @@ type Branch struct {
 	mu      sync.Locker
 	failure error
 	sealed  *Effects
+	verdict sync.Locker // see AwaitVerdict
 	// repository supplies the files under GitDir. It may be nil.
 	repository Repository
 	// lostWrite is set once the seal has refused a write whose program cannot be told.
@@ -119,7 +120,8 @@ type Branch struct {
 	times  times
 
 	debts
-	refreshes bool // the agent has asked for one
+	looks     uint64 // see Looks
+	refreshes bool   // the agent has asked for one
 }
 
 var _ agent.Calls = (*Branch)(nil)
@@ -142,7 +144,7 @@ func (b *Branch) clear() {
 	b.overlay, b.readSet = newOverlay(), readSet{}
 	b.data = data{space: &b.space, oversize: b.options.Oversize}
 	b.debts, b.times = debts{}, times{}
-	b.space.retained, b.space.values, b.space.names, b.space.searches = 0, 0, 0, 0
+	b.space.retained, b.space.values, b.space.names, b.space.searches, b.space.dropped = 0, 0, 0, 0, 0
 	now := b.world.Now()
 	b.pauses = pauses{began: now, lastKey: now}
 }
@@ -171,7 +173,12 @@ var (
 
 // enter starts a call. The caller must leave, even after an error.
 func (b *Branch) enter(program func() string) error {
-	b.mu.Lock()
+	b.lockForCall()
+	return b.beginCall(program)
+}
+
+// beginCall is enter for a caller that has the lock.
+func (b *Branch) beginCall(program func() string) error {
 	b.program = program
 	if tenant := b.world.Settings().Tenants[b.options.Tenant.GetName()]; tenant != nil {
 		b.rules.Tenant = tenant // its prefixes bind from when they are set

@@ -36,6 +36,7 @@ type space struct {
 	memory, drafts, retained, values int64
 	searches                         int64 // of their results
 	names                            int64 // of its entries
+	dropped                          int64 // of the copies of dropped writes
 	waiting                          int64 // that queries have afforded, and need once a store answers
 	borrowed                         int64 // from the share
 	// The drafts whose bases the pool counts, and the size of those bases.

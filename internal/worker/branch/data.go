@@ -98,7 +98,7 @@ func (b *Branch) read(key keys.Key, name string) error {
 		}
 		b.record(key, name)
 	}
-	delete(b.owed, name)
+	b.pay(name)
 	return nil
 }
 
@@ -201,7 +201,7 @@ func (b *Branch) getContext(key string) (value contextValue, err error) {
 	}
 	if current != nil {
 		b.record(keys.Context(key), name)
-		delete(b.owed, name)
+		b.pay(name)
 		return contextValue{current[0].Content, current[0].Kind == pb.Entry_VALUE}, nil
 	}
 	if err := b.read(keys.Context(key), name); err != nil {
@@ -225,7 +225,7 @@ func (b *Branch) changeContext(verb string, m *pb.Mutation) error {
 			return err
 		}
 		b.data.cancel(contextKind+m.Key, func(other *pb.Mutation) bool { return other != m })
-		delete(b.owed, contextKind+m.Key)
+		b.pay(contextKind + m.Key)
 		return nil
 	})
 }
@@ -248,10 +248,9 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 				return nil, err
 			}
 		}
-		if err := b.read(keys.ContextRange(prefix), contextKind+keys.Parent(prefix)+"*"); err != nil {
+		if err := b.readListing(prefix); err != nil {
 			return nil, err
 		}
-		b.payContext(prefix)
 		committed, err := b.contextValues(prefix)
 		if err != nil {
 			return nil, err

@@ -52,6 +52,9 @@ func (b *Branch) Seal() (*Effects, error) {
 		return nil, err
 	}
 	b.endPause()
+	if err := b.dropShown(); err != nil {
+		return nil, err
+	}
 	effects, err := b.netEffects(false)
 	if err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type entry struct {
 	wasVisible         bool // the tenant could see it when it was read, whatever its prefixes are now
 	listing            []*pb.Entry
 	listedAt           uint64 // the version at which the listing was fetched
+	// The agent found the directory missing, and so may count on anything under it being missing, however deep.
+	probed bool
 
 	// Once changed is set, file and dir override the base. Until then, file may wrap it.
 	changed bool
@@ -249,7 +251,7 @@ func (b *Branch) resolve(path string, level reliance) (*entry, error) {
 	if e.reliance != unread {
 		b.rely(e, level)
 	}
-	delete(b.owed, path)
+	b.payPath(path)
 	return e, nil
 }
 
@@ -332,7 +334,7 @@ func (b *Branch) names(dir string) ([]Entry, error) {
 			return nil, err
 		}
 	}
-	delete(b.owed, dir+"/")
+	b.pay(dir + "/")
 
 	names := make([]Entry, 0, len(e.listing)+len(e.children))
 	for _, stored := range e.listing {

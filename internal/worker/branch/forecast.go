@@ -49,7 +49,7 @@ func (f FS) Confirm(forecast *Forecast, tell func()) bool {
 	b.learn(forecast.path, forecast.found, excusable)
 	b.paths[forecast.path].shownNs = forecast.Info.MtimeNs
 	delete(b.ahead, forecast.path)
-	delete(b.owed, forecast.path)
+	b.payPath(forecast.path)
 	return true
 }
 

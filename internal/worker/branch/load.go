@@ -13,7 +13,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
 
-// Load gives a new branch the version, reads and changes of a saved one. It needs Options.Resumes.
+// Load gives a new branch the version, reads and changes of a saved one. Its debts are untold.
+// It needs Options.Resumes.
 func (b *Branch) Load(saved *pb.SavedBranch) error {
 	defer b.leave()
 	if err := b.enter(nil); err != nil {
@@ -27,11 +28,23 @@ func (b *Branch) Load(saved *pb.SavedBranch) error {
 // Resume is Load, and then moves the branch to the head, merging its edits under their rules. If any read is stale,
 // it returns those, and the branch stays at the saved version for its agent to refresh or repair.
 // The error is ErrForbidden if the tenant may no longer read something that the saved branch was shown.
+// It takes the place of whatever the branch has read and changed, in one step for any program that is running.
 func (b *Branch) Resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, err error) {
-	defer b.leave()
-	if err := b.enter(func() string { return "snapshot" }); err != nil {
+	refusal := b.changeAll(func() {
+		b.discard()
+		stale, err = b.resume(saved, judge)
+		for _, e := range b.entries {
+			b.notice(e.path)
+		}
+	})
+	return stale, cmp.Or(refusal, err)
+}
+
+func (b *Branch) resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, err error) {
+	if err := b.beginCall(func() string { return "snapshot" }); err != nil {
 		return nil, err
 	}
+	b.guard.pinned = false
 	if err := b.mayInherit(saved); err != nil {
 		return nil, err
 	}
@@ -48,11 +61,8 @@ func (b *Branch) Resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, 
 		b.guard.StopEarly, b.debts = stopEarly, unpaid
 		return nil, err
 	}
-	for _, e := range b.entries {
-		b.unlink(e)
-	}
-	b.clear()
-	b.sealed, b.guard.pinned, b.options.MaxReads = nil, true, quota
+	b.discard()
+	b.guard.pinned, b.options.MaxReads = true, quota
 	return conflict.Stale, b.load(saved)
 }
 
@@ -192,7 +202,7 @@ func (b *Branch) loadEntry(e *entry, saved *pb.SavedEntry) {
 	e.listing = saved.Listing // it has only names and types, so listedAt stays at no version
 	e.contentRead, e.wasVisible, e.updated = saved.ContentRead, saved.WasVisible, saved.Updated
 	e.changed, e.dir, e.mergedAt = saved.Changed, saved.Dir, saved.MergedAt
-	e.replaced, e.tracked = saved.Replaced, saved.Tracked
+	e.replaced, e.tracked, e.probed = saved.Replaced, saved.Tracked, saved.Probed
 	if e.reliance != unread {
 		b.count(keys.File(e.path))
 	}
@@ -257,51 +267,62 @@ func (b *Branch) loadSearch(saved *pb.SavedSearch) error {
 }
 
 func (b *Branch) loadDebts(saved *pb.SavedBranch) {
-	b.owed, b.dropped = setOf(saved.Owed), setOf(saved.Dropped)
+	b.owed, b.since, b.untold = setOf(saved.Owed), saved.StaleSince, len(saved.Debts) > 0
+	b.adoptDropped(saved.DroppedWrites)
+	for _, name := range saved.Dropped { // release 0.4 saved only these
+		b.droppedAt(name, 0)
+	}
+	for _, prefix := range saved.Listed {
+		b.noteListed(prefix, !b.owed[listingName(prefix)])
+	}
 	for _, item := range saved.Debts {
 		d := &debt{Stale: LoadStale(item.Stale)[0]}
 		if item.Search > 0 {
 			d.search = b.searches[item.Search-1]
 			b.owedSearches = append(b.owedSearches, d.search)
 		}
-		d.silent = !b.owes(d)
+		d.silent = !b.owes(d) && !d.Dropped
 		b.forgotten = append(b.forgotten, d)
 	}
 }
 
-// OweStaleReads takes a branch whose Resume found stale reads to the head, as a repair would. They are owed from then on,
-// along with any that were owed before. The error is ErrCannotRepair if only a new branch would do.
+// OweStaleReads takes a resumed branch to the head, as a refresh would, but tells nobody. Its stale reads are owed from
+// then on, along with any that were owed before.
 func (b *Branch) OweStaleReads(judge Judge) (err error) {
 	refusal := b.changeAll(func() {
 		defer b.judgedBy(judge)()
-		err = b.oweStaleReads()
+		b.untold = true
+		for again := true; again && err == nil; again = b.guard.Token && !b.holdsAllServed() { // as in refresh
+			err = b.oweStaleReads()
+		}
 	})
 	return cmp.Or(refusal, err)
 }
 
 func (b *Branch) oweStaleReads() error {
+	b.guard.pinned = true
+	if err := b.dropShown(); err != nil {
+		return err
+	}
 	effects, err := b.netEffects(true)
 	if err != nil {
 		return err
 	}
-	r := rebase{Branch: b}
+	r := rebase{Branch: b, refreshing: true, deferred: true}
 	if err := r.survey(effects); err != nil {
 		return b.fail(err)
 	}
-	if r.policyChanged() {
-		return errNewPolicy
-	}
-	return r.move()
-}
-
-// OwedChanges describes what a loaded branch still owes of the debts that it was saved with.
-func (b *Branch) OwedChanges() (stale []agent.Stale) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, d := range b.forgotten {
-		if b.owes(d) {
-			stale = append(stale, d.Stale)
+	if r.policyChanged() { // no rule that the branch counted on holds any more
+		r.spared = nil
+		delete(r.changedAt, keys.Policy())
+		for _, e := range b.entries {
+			if e.reliance == served {
+				e.reliance = strict
+			}
 		}
 	}
-	return stale
+	if err := r.move(); err != nil {
+		return b.fail(err)
+	}
+	return b.recordDebts()
 }

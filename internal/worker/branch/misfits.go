@@ -11,40 +11,76 @@ import (
 
 // OweMisfits leaves the branch as after a repair, for kept changes that it could take only in part. The stale names
 // have changed since those changes' fork, and are owed. Among them, leftOut are those whose changes were not made.
+// The other ends of their renames are dropped, and owed too.
 func (b *Branch) OweMisfits(kept *pb.Kept, stale, leftOut []string) ([]agent.Stale, error) {
-	return call(b, nil, "compare", ".", func() (items []agent.Stale, err error) {
+	return call(b, nil, "compare", ".", func() ([]agent.Stale, error) {
 		defer b.liftQuota()()
-		b.debts = debts{owed: map[string]bool{}, dropped: map[string]bool{}}
-		changes := make(map[string]*pb.Mutation, len(kept.Mutations))
+		b.debts = debts{owed: setOf(stale), since: kept.AgentsFork(), untold: true}
+		b.adoptDropped(kept.Dropped)
+		changes, isLeftOut := make(map[string]*pb.Mutation, len(kept.Mutations)), setOf(leftOut)
 		for _, m := range kept.Mutations {
 			changes[nameOf(m)] = m
 		}
-		for _, name := range leftOut {
-			if changes[name] != nil {
-				b.dropped[name] = true
-			}
-		}
-		m := misfits{b.world.At(kept.Fork), differ{Branch: b}, differ{Branch: b}}
+		m := misfits{b.world.At(kept.Fork), kept.Fork, differ{Branch: b}, differ{Branch: b}}
 		for _, name := range stale {
-			item := agent.Stale{Path: name, Dropped: b.dropped[name]}
-			if change := changes[name]; change != nil && change.Op > pb.Mutation_DELETE_FILE {
-				err = m.describeValue(&item, change)
-			} else {
-				err = m.describeFile(&item, change)
-			}
-			if err != nil {
+			item := agent.Stale{Path: name, Dropped: isLeftOut[name] && changes[name] != nil}
+			if err := m.describe(&item, changes[name]); err != nil {
 				return nil, err
 			}
-			b.owed[name], b.forgotten = true, append(b.forgotten, &debt{Stale: item})
-			items = append(items, item)
+			b.forgotten = append(b.forgotten, &debt{Stale: item})
 		}
-		return items, nil
+		err := b.rebaseInPlace(func(r *rebase) error {
+			for _, d := range b.forgotten {
+				if e := b.paths[d.Path]; e != nil && d.Dropped {
+					r.noteRenames(e, 1+d.Version)
+					e.renames = nil
+				}
+			}
+			return r.dropDependents()
+		})
+		return b.owedChanges(), err
 	})
 }
 
 type misfits struct {
 	fork         Snapshot
+	version      uint64 // the fork's
 	theirs, ours differ
+}
+
+func (m *misfits) describe(item *agent.Stale, change *pb.Mutation) error {
+	switch earlier := m.theirs.dropped[item.Path]; {
+	case earlier != nil:
+		return m.describeDropped(item, earlier)
+	case change != nil && change.Op > pb.Mutation_DELETE_FILE:
+		return m.describeValue(item, change)
+	}
+	return m.describeFile(item, change)
+}
+
+// describeDropped is for a change that had been dropped before it was kept.
+func (m *misfits) describeDropped(item *agent.Stale, d *pb.Dropped) error {
+	b := m.theirs.Branch
+	if item.Dropped = true; d.Before == nil {
+		r := rebase{Branch: b, before: b.snapshot, own: m.ours}
+		for _, change := range d.Changes {
+			diff, err := r.ownValueDiff(d.Name, change)
+			if item.OwnDiff += diff; err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	e, err := b.resolve(d.Name, strict)
+	before, ours := copiedFile(d.Before), copiedFile(d.Changes[0])
+	if err != nil || before == nil || ours == nil {
+		return err
+	}
+	item.Version = e.base.GetVersion()
+	if item.Diff, err = m.theirs.files(d.Name, before, b.originOf(e).file()); err == nil {
+		item.OwnDiff, err = m.ours.files(d.Name, before, ours)
+	}
+	return err
 }
 
 func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
@@ -66,6 +102,7 @@ func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
 		ours = Bytes(change.Mode, change.Body.GetInline())
 	case pb.Mutation_EDIT_FILE:
 		if before.size() > diffFileSize {
+			b.droppedAt(path, m.version)
 			return nil
 		}
 		content, err := b.originRope(before)
@@ -77,8 +114,10 @@ func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
 		}
 		ours = Bytes(before.stored.Mode, content.Bytes())
 	}
-	item.OwnDiff, err = m.ours.files(path, before.file(), &ours.file)
-	return err
+	if item.OwnDiff, err = m.ours.files(path, before.file(), &ours.file); err != nil {
+		return err
+	}
+	return b.keepDropped(path, m.version, before.file(), &ours.file)
 }
 
 func (m *misfits) atFork(path string) (origin, error) {
@@ -118,6 +157,9 @@ func (m *misfits) obstacle(e *entry, before origin) (diff string, version uint64
 
 func (m *misfits) describeValue(item *agent.Stale, change *pb.Mutation) error {
 	b, key := m.theirs.Branch, strings.TrimPrefix(item.Path, contextKind)
+	if item.Dropped {
+		b.droppedAt(item.Path, m.version).Changes = []*pb.Mutation{change}
+	}
 	if !b.rules.CanUseContext(key) { // a marker, which no program can repair
 		return nil
 	}

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -10,13 +11,22 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// debts are the reads that a move to the head has forgotten. The agent pays each by reading it again, or a refresh does.
+// debts are the reads that a move to the head has forgotten. A program that has been told of one pays it by reading it
+// again, or a refresh does.
 type debts struct {
-	// owed has the names that are yet to be read again, and dropped those whose writes were dropped.
-	owed, dropped map[string]bool
-	owedSearches  []*recordedSearch
+	// owed has the names that are yet to be read again, and looked the paths that have been looked up meanwhile.
+	owed, looked map[string]bool
+	owedSearches []*recordedSearch
+	// dropped has the writes that rested on them, by name.
+	dropped map[string]*pb.Dropped
 	// forgotten has all that it takes to report the reads and to make them again, in the order found.
 	forgotten []*debt
+	// since is the version at which the last debts were true reads, or 0 if the cluster has no such version.
+	since uint64
+	// While the debts are untold, no read pays for one.
+	untold bool
+	// standIn says that they were told to another program than the one whose writes were dropped.
+	standIn bool
 }
 
 // A debt is about one name.
@@ -30,97 +40,223 @@ type debt struct {
 	rereads []func(*differ) (string, error)
 }
 
-func (d *debts) owes(item *debt) bool {
+func (b *Branch) owes(item *debt) bool {
 	if item.search != nil {
-		return slices.Contains(d.owedSearches, item.search)
+		return slices.Contains(b.owedSearches, item.search) && !b.seenGone(item.search.Path)
 	}
-	return d.owed[item.Path]
+	return b.isOwed(item.Path)
 }
 
-// Owed returns the stale names that the agent has not read again since the repair began.
 // What lay in a directory cannot be read once that is gone, so seeing that it is gone pays for it.
-func (b *Branch) Owed() []string {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	owed := slices.DeleteFunc(slices.Collect(maps.Keys(b.owed)), func(name string) bool { return b.seenGone(keys.Parent(name)) })
-	for _, s := range b.owedSearches {
-		if !b.seenGone(s.Path) {
-			owed = append(owed, s.Name())
-		}
-	}
-	slices.Sort(owed)
-	return slices.Compact(owed)
-}
+func (b *Branch) isOwed(name string) bool { return b.owed[name] && !b.seenGone(keys.Parent(name)) }
 
 // seenGone reports whether the agent has been shown that there is no directory at a path.
 func (b *Branch) seenGone(dir string) bool {
 	for ; dir != ""; dir = keys.Parent(dir) {
-		if e := b.paths[dir]; e != nil && e.known() && !e.isDir() && !b.owed[dir] {
+		if e := b.paths[dir]; b.looked[dir] && e.known() && !e.isDir() && !b.owed[dir] {
 			return true
 		}
 	}
 	return false
 }
 
+// Owed returns the stale names that the agent has not read again since it was told of them.
+func (b *Branch) Owed() (names []string) {
+	for _, item := range b.OwedChanges() {
+		names = append(names, item.Path)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// OwedChanges describes what is owed.
+func (b *Branch) OwedChanges() (stale []agent.Stale) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.owedChanges()
+}
+
+func (b *Branch) owedChanges() (stale []agent.Stale) {
+	for _, d := range b.forgotten {
+		if b.owes(d) {
+			stale = append(stale, d.Stale)
+		}
+	}
+	return stale
+}
+
+// StaleSince returns the version that the branch left when it last moved past stale reads, or 0 if the cluster lacks it.
+func (b *Branch) StaleSince() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.since
+}
+
+// Withhold keeps every read from paying a debt, of now or of the next repair, until Told is called.
+func (b *Branch) Withhold() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.untold = true
+}
+
+// Unheard takes Told back, for a report that did not arrive. It reports whether there are any debts.
+func (b *Branch) Unheard() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.untold, b.looked, b.owedSearches = true, nil, nil
+	for _, d := range b.forgotten {
+		if d.search != nil {
+			b.owedSearches = append(b.owedSearches, d.search)
+		} else if !d.silent {
+			b.owed[d.Path] = true
+		}
+	}
+	return len(b.forgotten) > 0
+}
+
+// Untold returns the report of the debts that no program has been told of, and leaves the branch as a repair would:
+// without the increments and sends that a refresh keeps.
+func (b *Branch) Untold() (stale []agent.Stale, err error) {
+	err = b.changeDebts(b.hasUntold, func() error {
+		if err := b.dropShown(); err != nil {
+			return err
+		}
+		return b.rebaseInPlace(func(r *rebase) error {
+			for _, item := range b.owedChanges() {
+				if d := r.byName[item.Path]; d != nil {
+					if err := r.dropValues(d, anyChange); err != nil {
+						return err
+					}
+				}
+			}
+			stale = b.owedChanges()
+			return nil
+		})
+	})
+	return stale, err
+}
+
+func (b *Branch) hasUntold() bool { return b.untold && slices.ContainsFunc(b.forgotten, b.owes) }
+
+// Told says that a program has the report of the debts, so that its reads pay for them from now on.
+func (b *Branch) Told() {
+	_ = b.changeDebts(b.hasUntold, func() error { // the world hears of a failure
+		for _, d := range b.forgotten { // or the mirror would answer with what it was given meanwhile
+			if d.search != nil {
+				b.notice(d.search.Path)
+			} else {
+				b.notice(strings.TrimSuffix(d.Path, "/"))
+			}
+		}
+		err := b.dropShown()
+		b.untold = false
+		return b.stored(err)
+	})
+}
+
+// StandIn says that another program than the agent is to repair the branch. Only a refresh can tell it what was dropped.
+func (b *Branch) StandIn() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.standIn = true
+}
+
+// changeDebts is changeAll for a body that is seldom needed, and should not pause programs otherwise.
+func (b *Branch) changeDebts(needed func() bool, body func() error) (err error) {
+	b.mu.Lock()
+	isNeeded := needed()
+	b.mu.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	refusal := b.changeAll(func() { err = body() })
+	return cmp.Or(refusal, err)
+}
+
+// pay notes that a name has been read.
+func (b *Branch) pay(name string) {
+	if b.looks++; !b.untold {
+		delete(b.owed, name)
+	}
+}
+
+// payPath is pay for a path that has been looked up.
+func (b *Branch) payPath(path string) {
+	if b.pay(path); b.untold || len(b.forgotten) == 0 || b.paths[path] == nil {
+		return
+	}
+	if b.looked == nil {
+		b.looked = map[string]bool{}
+	}
+	b.looked[path] = true
+}
+
+// Looks counts the calls that have read or written a name.
+func (b *Branch) Looks() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.looks
+}
+
 // stillOwing keeps the runtime's own look at a path from paying for it, if the result is called after that look.
 func (b *Branch) stillOwing(path string) (restore func()) {
-	owed := b.owed[path]
+	owed, looked, looks := b.owed[path], b.looked[path], b.looks
 	return func() {
-		if owed {
+		if b.looks = looks; owed {
 			b.owed[path] = true
+		}
+		if !looked {
+			delete(b.looked, path)
 		}
 	}
 }
 
-// WithoutPaying runs work of the runtime's own, which shows the agent nothing.
-func (b *Branch) WithoutPaying(work func()) {
-	b.mu.Lock()
-	owed := maps.Clone(b.owed)
-	b.mu.Unlock()
-	work()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.owed != nil { // a refresh may have paid it all
-		maps.Copy(b.owed, owed)
+// readListing is read for a listing of context keys. All the listings of a folder have one key and one name, which is
+// paid for once each of them has been covered.
+func (b *Branch) readListing(prefix string) error {
+	restore := b.stillOwing(listingName(prefix))
+	err := b.read(keys.ContextRange(prefix), listingName(prefix))
+	if restore(); err != nil {
+		return err
 	}
+	if _, known := b.listed[prefix]; !known {
+		if err := b.checkRoomFor(1, len(prefix)); err != nil {
+			return err
+		}
+		b.noteListed(prefix, true)
+	}
+	if b.untold || len(b.owed) == 0 {
+		return nil
+	}
+	covered := true
+	for other := range b.listed {
+		if listingName(other) == listingName(prefix) {
+			b.listed[other] = b.listed[other] || strings.HasPrefix(other, prefix)
+			covered = covered && b.listed[other]
+		}
+	}
+	if covered {
+		b.pay(listingName(prefix))
+	}
+	maps.DeleteFunc(b.owed, func(name string, _ bool) bool {
+		return b.dropped[name] != nil && strings.HasPrefix(name, contextKind+prefix)
+	})
+	return nil
 }
 
-// payContext pays for the context keys that a listing shows.
-func (b *Branch) payContext(prefix string) {
-	maps.DeleteFunc(b.owed, func(name string, _ bool) bool {
-		return b.dropped[name] && strings.HasPrefix(name, contextKind+prefix)
-	})
+func (b *Branch) noteListed(prefix string, current bool) {
+	if b.listed == nil {
+		b.listed = map[string]bool{}
+	}
+	b.listed[prefix] = current
+	b.space.names += int64(len(prefix) + entryBytes)
 }
+
+func listingName(prefix string) string { return contextKind + keys.Parent(prefix) + "*" }
 
 // paySearch pays for the stale searches that had the same query.
 func (b *Branch) paySearch(spec *pb.Search) {
 	b.owedSearches = slices.DeleteFunc(b.owedSearches, func(s *recordedSearch) bool {
-		return slices.EqualFunc(s.Spec.Query, spec.Query, slices.Equal)
+		return !b.untold && slices.EqualFunc(s.Spec.Query, spec.Query, slices.Equal)
 	})
-}
-
-// writtenNames returns what mutations write, as a repair names it. Taking a message is no write.
-func writtenNames(mutations []*pb.Mutation) map[string]bool {
-	names := make(map[string]bool, len(mutations))
-	for _, m := range mutations {
-		if m.Op != pb.Mutation_RECEIVE {
-			names[nameOf(m)] = true
-		}
-	}
-	return names
-}
-
-func nameOf(m *pb.Mutation) string {
-	if m.Op <= pb.Mutation_DELETE_FILE {
-		return m.Key
-	}
-	return kindOf(m) + m.Key
-}
-
-// Unwritten returns the names whose writes the last repair dropped, and that the sealed branch has not written again.
-func (b *Branch) Unwritten() []string {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	written := writtenNames(b.sealed.Mutations)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.dropped)), func(name string) bool { return written[name] })
 }

@@ -57,7 +57,7 @@ func readUnlocked[T any](b *Branch, read func(Snapshot) (T, error)) (T, error) {
 	b.caller = caller{}
 	b.mu.Unlock()
 	defer func() {
-		b.mu.Lock()
+		b.lockForCall()
 		b.caller = self
 		b.space.waiting -= kept
 	}()

@@ -12,6 +12,8 @@ type readSet struct {
 	pinned     *Settings // set once the policy has been read
 	// excused holds the files whose reads a rule excused before the branch last moved past them.
 	excused map[string]bool
+	// listed has the prefixes of context keys that were listed. One is false while it is yet to be listed again.
+	listed map[string]bool
 }
 
 // rely records a read of File(path).

@@ -25,6 +25,8 @@ type rebase struct {
 	// refreshing says that the debts will be paid at once, so that the agent hears of everything. The branch can then
 	// keep more: see keepsPlace and dropsValue.
 	refreshing bool
+	// deferred says that nobody knows yet whether a refresh or a repair will tell of them.
+	deferred bool
 
 	seen, head    uint64 // the versions of before and after
 	before, after Snapshot
@@ -150,18 +152,10 @@ func (r *rebase) move() error {
 	r.moveTo(r.head)
 	r.options.Version = r.head
 	r.guard.pinned, r.guard.checked = false, r.world.Now()
-	r.own, r.byName = differ{Branch: r.Branch}, map[string]*debt{}
-	if r.owed == nil {
-		r.owed = map[string]bool{}
+	if len(r.changed) > 0 && !slices.ContainsFunc(r.forgotten, r.owes) {
+		r.since = r.seen
 	}
-	if r.dropped == nil {
-		r.dropped = map[string]bool{}
-	}
-	for _, d := range r.forgotten {
-		if d.search == nil {
-			r.byName[d.Path] = d
-		}
-	}
+	r.openDebts()
 	for _, e := range r.entries {
 		if err := cmp.Or(r.moveListing(e), r.moveEntry(e)); err != nil {
 			return err
@@ -171,6 +165,32 @@ func (r *rebase) move() error {
 		return err
 	}
 	return r.moveValues()
+}
+
+func (r *rebase) openDebts() {
+	r.own, r.byName = differ{Branch: r.Branch}, map[string]*debt{}
+	if r.owed == nil {
+		r.owed = map[string]bool{}
+	}
+	for _, d := range r.forgotten {
+		if d.search == nil {
+			r.byName[d.Path] = d
+		}
+	}
+}
+
+// rebaseInPlace lets drop take writes out of a branch that stays at its version.
+func (b *Branch) rebaseInPlace(drop func(*rebase) error) error {
+	effects, err := b.netEffects(true)
+	if err != nil {
+		return err
+	}
+	r := &rebase{
+		Branch: b, refreshing: true, written: writtenNames(effects.Mutations),
+		seen: b.version, head: b.version, before: b.snapshot, after: b.snapshot,
+	}
+	r.openDebts()
+	return b.stored(drop(r))
 }
 
 // debtOf returns the debt for a name, which is silent until it is owed.
@@ -191,15 +211,6 @@ func (r *rebase) owe(name string, changedAt uint64) *debt {
 	}
 	r.owed[name] = true
 	return d
-}
-
-// noteDropped notes that the branch's writes to a name are dropped, if it had any.
-func (r *rebase) noteDropped(d *debt, ownDiff string) {
-	if r.written[d.Path] {
-		r.dropped[d.Path] = true
-	}
-	d.Dropped = true
-	d.OwnDiff += ownDiff
 }
 
 func (r *rebase) moveListing(e *entry) error {
@@ -244,17 +255,23 @@ func (r *rebase) moveEntry(e *entry) error {
 		return nil
 	}
 	r.debtOf(e.path).onRefresh(r.rereadPath(e, &old, c))
-	return r.handBack(r.owe(e.path, c.at), &old)
+	return r.handBack(r.owe(e.path, c.at), &old, r.seen)
 }
 
-// handBack gives a debt the change to a file that the branch has dropped.
-func (r *rebase) handBack(d *debt, old *entry) error {
+// handBack gives a debt the change to a file that the branch has dropped. Its base is true at fork.
+func (r *rebase) handBack(d *debt, old *entry, fork uint64) error {
 	if !r.written[old.path] {
 		return nil
 	}
-	diff, err := r.own.files(old.path, origin{r.before, old.path, old.base}.file(), cmp.Or(old.file, &file{}))
-	r.noteDropped(d, diff)
-	return err
+	before, ours := origin{r.world.At(fork), old.path, old.base}.file(), cmp.Or(old.file, &file{})
+	if earlier := r.dropped[old.path]; earlier.GetShown() {
+		return r.handBackShown(d, earlier, ours)
+	}
+	diff, err := r.own.files(old.path, before, ours)
+	if d.Dropped, d.OwnDiff = true, d.OwnDiff+diff; err != nil {
+		return err
+	}
+	return r.keepDropped(old.path, fork, before, ours)
 }
 
 // mayMerge reports whether a rule spares a file, and it has seen nothing but merged edits, as a commit would ask.
@@ -274,7 +291,7 @@ func (r *rebase) carry(e, old *entry, c *change) (merged bool, err error) {
 	}
 	switch {
 	case old.reliance != excusable:
-	case r.refreshing:
+	case r.refreshing && !r.deferred:
 		r.owe(e.path, c.at).onRefresh(func(diffs *differ) (string, error) {
 			return diffs.paths(c.before, c.after)
 		})
@@ -339,7 +356,7 @@ func (r *rebase) forget(e *entry) {
 	updated := !e.changed && (e.updated || e.shownNs != 0 || !e.wasFile())
 	*e = entry{
 		path: e.path, listing: e.listing, listedAt: e.listedAt, namesRead: e.namesRead, children: e.children,
-		wasVisible: e.wasVisible, updated: updated,
+		probed: e.probed, wasVisible: e.wasVisible, updated: updated,
 	}
 	r.notice(e.path)
 }
@@ -374,7 +391,7 @@ func (r *rebase) dropDependents() error {
 		r.debtOf(e.path).onRefresh(r.rereadPath(e, &old, nil))
 		var err error
 		if r.written[e.path] {
-			err = r.handBack(r.owe(e.path, changedAt), &old)
+			err = r.handBack(r.owe(e.path, changedAt), &old, r.head) // it may have been merged
 		}
 		if r.unlink(&old); err != nil {
 			return err

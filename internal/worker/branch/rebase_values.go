@@ -18,8 +18,13 @@ func (r *rebase) moveValues() error {
 	}
 	for _, item := range listed {
 		d := r.owe(item.Path, 1+item.Version)
-		if err := r.dropValues(d, func(*pb.Mutation) bool { return true }); err != nil {
+		if err := r.dropValues(d, anyChange); err != nil {
 			return err
+		}
+	}
+	for prefix := range r.listed {
+		if r.changedAt[keys.ContextRange(prefix)] != 0 {
+			r.listed[prefix] = false
 		}
 	}
 	searches := r.forgetStaleSearches()
@@ -60,6 +65,7 @@ func (r *rebase) dropsValue(stale keys.Key, m *pb.Mutation) bool {
 
 // dropValues drops some of the changes to a debt's name, and hands them back.
 func (r *rebase) dropValues(d *debt, drops func(*pb.Mutation) bool) error {
+	var changes []*pb.Mutation
 	for _, m := range r.data.byName[d.Path] {
 		if !drops(m) {
 			continue
@@ -68,7 +74,11 @@ func (r *rebase) dropValues(d *debt, drops func(*pb.Mutation) bool) error {
 		if err != nil {
 			return err
 		}
-		r.noteDropped(d, diff)
+		d.Dropped, d.OwnDiff, changes = true, d.OwnDiff+diff, append(changes, m.CloneVT())
+		r.space.dropped += int64(m.SizeVT())
+	}
+	if len(changes) > 0 {
+		r.droppedAt(d.Path, r.seen).Changes = changes
 	}
 	r.data.cancel(d.Path, drops)
 	return nil

@@ -104,6 +104,9 @@ func (b *Branch) holdsAllServed() bool {
 
 func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 	b.guard.pinned = true // working out the effects may read, which must not move the snapshot
+	if err := b.dropShown(); err != nil {
+		return nil, err
+	}
 	effects, err := b.netEffects(true)
 	if err != nil {
 		return nil, err
@@ -125,7 +128,10 @@ func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 			return nil, &Conflict{r.changed}
 		}
 	}
-	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool { return !d.silent && !b.owes(d) })
+	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool {
+		missing := d.Dropped && (b.standIn || !r.written[d.Path]) // no look hands a dropped write back
+		return !d.silent && !b.owes(d) && !missing
+	})
 	if err := r.move(); err != nil {
 		return nil, b.fail(err) // it is half way
 	}
@@ -150,7 +156,7 @@ func (b *Branch) payDebts() (stale []agent.Stale, err error) {
 			stale = append(stale, d.Stale)
 		}
 	}
-	b.debts = debts{dropped: b.dropped}
+	b.debts = debts{dropped: b.dropped, since: b.since}
 	return stale, nil
 }
 

@@ -31,6 +31,11 @@ func (b *Branch) restart(version uint64, guard Guard) {
 	b.moveTo(version)
 	b.options.Version = version
 	b.takeHanded()
+	b.discard()
+}
+
+// discard forgets every read and change of a branch that may have been used.
+func (b *Branch) discard() {
 	b.sealed, b.lostWrite = nil, false
 	for _, e := range b.entries {
 		b.unlink(e)
@@ -39,7 +44,7 @@ func (b *Branch) restart(version uint64, guard Guard) {
 	b.clear()
 }
 
-// Repair moves a sealed branch to the head, for a new attempt that keeps this one's work.
+// Repair moves a branch that has lost to the head, for a new attempt that keeps this one's work.
 //
 // Whatever is stale is forgotten, with the branch's writes to it, and is owed: see Owed. The rest is
 // still true at the head, so the branch goes on showing one prefix of the commit order. A stale file
@@ -59,17 +64,22 @@ func (b *Branch) Repair(guard Guard) (stale []agent.Stale, err error) {
 }
 
 func (r *rebase) repair(guard Guard) error {
-	sealed := r.sealed
-	if err := r.reopen(guard); err != nil {
+	effects := r.sealed
+	err := r.reopen(guard)
+	if err == nil && effects == nil { // see Unseal
+		r.guard.pinned = true
+		effects, err = r.netEffects(true)
+	}
+	if err != nil {
 		return err
 	}
-	if err := r.survey(sealed); err != nil {
+	if err := r.survey(effects); err != nil {
 		return r.fail(err)
 	}
 	if r.policyChanged() {
 		return errNewPolicy
 	}
-	r.debts = debts{}
+	r.debts = debts{untold: r.untold}
 	return r.move()
 }
 

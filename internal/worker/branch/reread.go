@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -41,7 +42,7 @@ func (r *rebase) rereadPath(e, old *entry, surveyed *change) reread {
 		if err != nil || is.Kind != pb.Entry_DIRECTORY || was.GetKind() == is.Kind {
 			return diff, err
 		}
-		// The agent may have looked for anything in it, with no record but that the directory was missing.
+		e.probed = true // the agent may have looked for anything in it, with no record but that the directory was missing
 		names, err := b.rereadListing(e, nil)(diffs)
 		return diff + names, err
 	}
@@ -57,8 +58,31 @@ func (b *Branch) rereadListing(e *entry, old []*pb.Entry) reread {
 			e.listing, e.listedAt, e.namesRead = listing, b.version, true
 			b.count(keys.Names(e.path))
 		}
-		return diffs.texts(keys.Child(e.path, ""), b.listingText(e.path, old), b.listingText(e.path, e.listing)), nil
+		deeper, err := b.readProbed(e, diffs)
+		return diffs.texts(keys.Child(e.path, ""), b.listingText(e.path, old), b.listingText(e.path, e.listing)) + deeper, err
 	}
+}
+
+// readProbed lists each directory that is new under a probed one. Whatever appears there later then changes a listing.
+func (b *Branch) readProbed(e *entry, diffs *differ) (string, error) {
+	var text strings.Builder
+	for _, stored := range e.listing {
+		if !e.probed || stored.Kind != pb.Entry_DIRECTORY || !b.rules.CanSee(keys.Child(e.path, stored.Name)) {
+			continue
+		}
+		if err := b.checkRoom(); err != nil {
+			return "", err
+		}
+		if child := b.entryAt(keys.Child(e.path, stored.Name)); !child.probed {
+			child.probed = true
+			diff, err := b.rereadListing(child, nil)(diffs)
+			if err != nil {
+				return "", err
+			}
+			text.WriteString(diff)
+		}
+	}
+	return text.String(), nil
 }
 
 // listingText shows the names that the tenant may see, marked as by ls -F.

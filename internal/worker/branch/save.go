@@ -33,7 +33,8 @@ func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedB
 	if err != nil {
 		return nil, err
 	}
-	if err := afford(b.savedSize(omits)); err != nil {
+	dropped := b.copyDropped(func(string) bool { return true })
+	if err := affordDropped(dropped, b.savedSize(omits), afford); err != nil {
 		return nil, withErrno(err, syscall.EFBIG)
 	}
 	saved := &pb.SavedBranch{
@@ -41,7 +42,9 @@ func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedB
 		Origin: b.options.Version, Refreshes: b.refreshes,
 		OwnMailboxes: b.data.ownNames(), Awaited: slices.Sorted(maps.Keys(b.data.awaited)),
 		Excused: slices.Sorted(maps.Keys(b.excused)),
-		Owed:    slices.Sorted(maps.Keys(b.owed)), Dropped: slices.Sorted(maps.Keys(b.dropped)),
+		Listed:  slices.Sorted(maps.Keys(b.listed)),
+		Owed:    slices.DeleteFunc(slices.Sorted(maps.Keys(b.owed)), func(name string) bool { return !b.isOwed(name) }),
+		Dropped: slices.Sorted(maps.Keys(b.dropped)), DroppedWrites: dropped, StaleSince: b.since,
 	}
 	for _, e := range b.entries {
 		entry, err := b.saveEntry(e, omits(e))
@@ -80,7 +83,7 @@ func (b *Branch) countedReads() uint32 {
 // recordDebts makes the reads and the diffs that a refresh would, and leaves them owed. The debts are then plain data.
 func (b *Branch) recordDebts() error {
 	defer b.liftQuota()()
-	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool { return !d.silent && !b.owes(d) })
+	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool { return !d.silent && !b.owes(d) && !d.Dropped })
 	unpaid := b.debts
 	_, err := b.payDebts()
 	b.debts = unpaid
@@ -147,7 +150,7 @@ func (b *Branch) namedOrigin(f *file) origin {
 
 func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 	saved := &pb.SavedEntry{
-		Path: e.path, Reliance: uint32(e.reliance), DirRead: e.dirRead, NamesRead: e.namesRead,
+		Path: e.path, Reliance: uint32(e.reliance), DirRead: e.dirRead, NamesRead: e.namesRead, Probed: e.probed,
 		ContentRead: e.contentRead, WasVisible: e.wasVisible, TimeShown: e.shownNs != 0, Updated: e.updated,
 	}
 	if e.base != nil {

@@ -14,8 +14,13 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// KeptFormat is the version of pb.Kept that this build writes and reads.
-const KeptFormat = 1
+// KeptFormat returns the format in which this build writes and reads some changes.
+func KeptFormat(kept *pb.Kept) uint32 {
+	if len(kept.Dropped) > 0 {
+		return 3
+	}
+	return 1
+}
 
 // CheckMayApply accepts a tenant that may land changes whose reads were not validated.
 func CheckMayApply(tenant *api.Tenant) error {
@@ -73,8 +78,12 @@ func (j *Job) ApplyOwn(ctx context.Context, encoded []byte, depends []string) er
 // redoUnlessChanged is redo, for changes that depend on the files that match some patterns.
 func (j *Job) redoUnlessChanged(ctx context.Context, kept *pb.Kept, depends []string) error {
 	j.Branch.KeepOwnMailboxes(kept.OwnMailboxes)
-	then := j.Fork(kept.Fork)
-	defer then.Close()
+	j.ReadAt = kept.AgentsFork()
+	var then *branch.Branch
+	if j.ReadAt > 0 {
+		then = j.Fork(j.ReadAt)
+		defer then.Close()
+	}
 
 	var depended []string
 	for _, pattern := range depends {
@@ -111,6 +120,10 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, depended []string) error 
 		if err := diverged.note("context:"+m.Key, j.redoValue(ctx, fork, m)); err != nil {
 			return err
 		}
+	}
+	j.Branch.TieRenames(kept)
+	for _, dropped := range kept.Dropped {
+		diverged.Names = append(diverged.Names, dropped.Name)
 	}
 	leftOut := diverged.Names
 	diverged.Names = distinct(slices.Concat(depended, leftOut))
@@ -159,17 +172,20 @@ func (j *Job) kept(ctx context.Context, end *pb.End) (*pb.Kept, error) {
 		return nil, err
 	}
 	kept := &pb.Kept{}
-	if err := kept.UnmarshalVT(encoded); err != nil || kept.Format != KeptFormat {
+	if err := kept.UnmarshalVT(encoded); err != nil || kept.Format != KeptFormat(kept) {
 		return nil, fmt.Errorf("the changes of run %q are in a format that this worker cannot read", run)
 	}
 	return kept, j.Pin(kept.Fork) // the next attempt reads both again
 }
 
 // changedMatches returns the matching files that were added, changed or removed between two branches.
+// If then is nil, every one was added.
 func changedMatches(then, now *branch.Branch, pattern string) (changed []string, err error) {
-	before, err := then.Glob(pattern)
-	if err != nil {
-		return nil, err
+	var before []branch.Match
+	if then != nil {
+		if before, err = then.Glob(pattern); err != nil {
+			return nil, err
+		}
 	}
 	after, err := now.Glob(pattern)
 	if err != nil {

@@ -52,6 +52,8 @@ type Job struct {
 	Repairs bool
 	// Message and Author are set to those that the changes came with.
 	Message, Author string
+	// ReadAt is set to the snapshot that their agent read.
+	ReadAt uint64
 }
 
 // Diverged is the error for changes that no longer fit the workspace.

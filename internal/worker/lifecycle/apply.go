@@ -1,8 +1,8 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -15,9 +15,8 @@ import (
 
 // explored is what the first part leaves to the second.
 type explored struct {
-	apply   *api.Apply
-	kept    []byte // a pb.Kept
-	ignored branch.Ignored
+	apply *api.Apply
+	work  *work
 }
 
 func (r *Run) exploring() bool { return r.spec.AutoApply != nil && r.explored.Load() == nil }
@@ -44,14 +43,57 @@ func (r *Run) mayAutoApply() error {
 
 // keepForApply ends the first part, once the branch is sealed.
 func (s *session) keepForApply() error {
-	holder := &ending{}
-	if err := s.keeping(holder); !errors.Is(err, holder) {
+	if err := s.keep(); err != nil {
 		return err
 	}
 	if err := s.pin(s.effects.Fork); err != nil {
 		return err
 	}
-	// The second part starts at the head, and has a time limit of its own.
+	if err := s.storeExplored(); err != nil {
+		s.notice("the agent will have to run again if this worker is lost: %v", err)
+	}
+	return s.beginApply()
+}
+
+// storeExplored lets a restart of the run begin with the second part.
+func (s *session) storeExplored() error {
+	saved := s.describeRun()
+	saved.Format, saved.Move = newerFormat, &pb.SavedMove{Explored: s.work.encoded}
+	saved.Branch, saved.Stale = &pb.SavedBranch{Version: s.effects.Fork}, nil
+	if s.origin.current == "" { // the restart's request has it all
+		saved.Sandbox = nil
+	}
+	id, serial, err := s.store(saved)
+	if err != nil {
+		return err
+	}
+	return s.amend(s.ctx, &pb.Amend{Snapshot: id, SnapshotSerial: serial})
+}
+
+// resumeExplored goes on from what storeExplored stored.
+func (s *session) resumeExplored(saved *pb.SavedRun) error {
+	kept := &pb.Kept{}
+	if err := cmp.Or(kept.UnmarshalVTUnsafe(saved.Move.Explored), s.pin(saved.Branch.Version)); err != nil {
+		return err
+	}
+	w, err := s.encodeWork(kept, branch.Ignored{})
+	if err == nil {
+		err = s.host.Memory.For(s.spec.Tenant).Take(int64(len(w.encoded)))
+	}
+	if err != nil {
+		return err
+	}
+	s.holdWork(w)
+	if err := s.adopt(saved); err != nil {
+		return err
+	}
+	s.origin.current = s.spec.FromSnapshot
+	s.notice("the agent had finished, so its changes are applied")
+	return s.beginApply()
+}
+
+// beginApply has the next session apply the run's work. It starts at the head, and has a time limit of its own.
+func (s *session) beginApply() error {
 	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{LacksSandbox: true}}})
 	if err != nil {
 		return err
@@ -61,20 +103,8 @@ func (s *session) keepForApply() error {
 	s.attempt.Store(&next)
 	apply := s.spec.AutoApply.CloneVT()
 	apply.Run = s.spec.Id
-	s.explored.Store(&explored{apply, holder.kept, holder.ignored})
+	s.explored.Store(&explored{apply, s.work})
 	return errAgain
-}
-
-// withExplored has an aborted ending keep the changes of the first part, if there was one and it keeps no others.
-func (r *Run) withExplored(e *ending) *ending {
-	explored := r.explored.Load()
-	if explored == nil || e.outcome != api.Aborted || e.kept != nil {
-		return e
-	}
-	keeping := *e
-	keeping.kept, keeping.ignored = explored.kept, explored.ignored
-	keeping.detail += fmt.Sprintf(" Its changes are kept for `branchyard diff %s` and `apply --repair`.", r.spec.Id)
-	return &keeping
 }
 
 // runApply makes the kept changes, and has the repair command deal with those that no longer fit.

@@ -17,10 +17,11 @@ func (s *session) runBuiltin() error {
 	if !s.spec.DryRun && !s.NeedsSandbox() { // a check has to see all that lands
 		job.Hold = s.hold
 	}
+	defer func() { s.appliedReadAt = job.ReadAt }()
 	switch {
 	case s.explored.Load() != nil:
 		job.Repairs = len(s.spec.RepairCommand) > 0
-		return job.ApplyOwn(s.ctx, s.explored.Load().kept, s.spec.AutoApply.Depends)
+		return job.ApplyOwn(s.ctx, s.explored.Load().work.encoded, s.spec.AutoApply.Depends)
 	case s.spec.Apply != nil:
 		job.Repairs = len(s.spec.RepairCommand) > 0
 		defer func() {

@@ -137,7 +137,7 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 	s.leaveSlot()
 	s.remember(s.branch, nil)
 	s.watch.restart()
-	c.effects = s.effects // what is kept if this was the last attempt
+	c.effects = s.effects // the work is finished, and is kept if this was the last attempt
 	if err := c.retry(conflict, true); err != nil {
 		return err
 	}

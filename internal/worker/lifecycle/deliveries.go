@@ -34,12 +34,16 @@ func (d *deliveries) add(stale []agent.Stale) agent.Delivery {
 func (d *deliveries) again() agent.Delivery { return d.add(nil) }
 
 // acknowledge ignores a serial that is old, or that was never given.
-func (d *deliveries) acknowledge(serial uint64) {
+func (d *deliveries) acknowledge(serial uint64) { d.take(serial) }
+
+// take is acknowledge, and returns the items that were pending until then.
+func (d *deliveries) take(serial uint64) (taken []agent.Stale) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if serial > d.acknowledged && serial-d.acknowledged <= uint64(len(d.pending)) {
-		d.pending, d.acknowledged = d.pending[serial-d.acknowledged:], serial
+	if count := serial - d.acknowledged; serial > d.acknowledged && count <= uint64(len(d.pending)) {
+		taken, d.pending, d.acknowledged = d.pending[:count], d.pending[count:], serial
 	}
+	return taken
 }
 
 func (d *deliveries) full() bool {

@@ -9,27 +9,21 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-const (
-	// keptBytes bounds the changes that a run keeps, which are held in memory to store and to apply.
-	keptBytes = 256 << 20
-	// detailLength bounds its detail, which may quote the caller's input.
-	detailLength = 32 << 10
-)
+// detailLength bounds an ending's detail, which may quote the caller's input.
+const detailLength = 32 << 10
 
 // An ending is the error that says how a run ends without a commit.
 type ending struct {
 	outcome, reason, detail string
 	exitCode                int
 	conflicts               []*api.Conflict
-	kept                    []byte
-	ignored                 branch.Ignored
+	// keeps says that the session's branch is to be kept, whatever the reason.
+	keeps bool
 }
 
 func (e *ending) Error() string { return e.detail }
@@ -83,66 +77,4 @@ func sentence(err error) string {
 	text := strings.ToValidUTF8(err.Error(), "\ufffd")
 	first, size := utf8.DecodeRuneInString(text)
 	return string(unicode.ToUpper(first)) + strings.TrimSuffix(text[size:], ".") + "."
-}
-
-func (r *Run) applyHint() string {
-	return fmt.Sprintf("See its changes with `branchyard diff %s`, and land them with `branchyard apply %[1]s`.", r.spec.Id)
-}
-
-// salvage keeps the work of a run whose program exited non-zero, that failed a check, or that was closed. It returns err.
-func (s *session) salvage(err error) error {
-	e, ended := errors.AsType[*ending](err)
-	ranProgram := len(s.spec.Command) > 0 && s.applying() == nil // an apply that fails has made only some of its changes
-	if !ended || e.reason != api.ReasonCheckFailed && e.reason != api.ReasonClosed && (e.reason != api.ReasonExit || !ranProgram) {
-		return err
-	}
-	s.branch.KeepGoing()
-	failure := s.seal()
-	if failure == nil && len(s.effects.Mutations) == 0 {
-		return e
-	} else if failure == nil {
-		failure = s.keeping(e)
-	}
-	if errors.Is(failure, e) {
-		e.detail += " " + s.applyHint()
-	} else {
-		e.detail += " " + sentence(fmt.Errorf("its changes were not kept: %w", failure))
-	}
-	return e
-}
-
-// keepingIfAble is keeping for an ending that stands even if the changes cannot be kept.
-func (s *session) keepingIfAble(e *ending) error {
-	if s.effects != nil && errors.Is(s.keeping(e), e) {
-		e.detail += " " + s.applyHint()
-	}
-	return e
-}
-
-// keeping adds the sealed branch's changes to an ending.
-func (s *session) keeping(e *ending) error {
-	if s.chunks.Load() > 0 || s.logBulk != nil {
-		return errors.New("part of them is in chunks")
-	}
-	if err := limits.Check("the size of the changes to keep", s.effects.LoggedBytes+s.effects.FileBytes, keptBytes); err != nil {
-		return err
-	}
-	// They are held until the run ends, once as they were read and once encoded.
-	if err := s.borrow(2 * (s.effects.LoggedBytes + s.effects.FileBytes)); err != nil {
-		return err
-	}
-	for _, content := range s.effects.Contents {
-		if _, err := s.place(nil, storeclient.Upload{Body: content.Mutation.Body, Data: content.Data, Source: content.Source}, true); err != nil {
-			return err
-		}
-	}
-	kept, err := (&pb.Kept{
-		Format: builtin.KeptFormat, Fork: s.effects.Fork, Mutations: s.effects.Mutations,
-		OwnMailboxes: s.effects.OwnMailboxes, Family: s.family.String(),
-	}).MarshalVT()
-	if err != nil {
-		return err
-	}
-	e.kept, e.ignored = kept, s.effects.Ignored
-	return e
 }

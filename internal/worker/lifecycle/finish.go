@@ -21,7 +21,7 @@ func (r *Run) finish(why error) error {
 	case r.ctx.Err() != nil:
 		why = context.Cause(r.ctx)
 	}
-	if err := r.sendFinish(r.withExplored(endingOf(why, broken(why)))); r.end == nil {
+	if err := r.sendFinish(endingOf(why, broken(why))); r.end == nil {
 		return errors.Join(errFenced, err)
 	}
 	return nil
@@ -44,12 +44,16 @@ func (r *Run) fetchReceipt() error {
 func (r *Run) sendFinish(e *ending) error {
 	receipt := r.newReceipt()
 	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
-	receipt.Detail, receipt.Conflicts = summary.Shorten(r.Output.secrets.Mask(e.detail), detailLength), e.conflicts
-	receipt.Ignored, receipt.IgnoredPaths = uint32(e.ignored.Files), r.shown(e.ignored.Names)
+	detail, kept := e.detail, []byte(nil)
+	if w := r.workToStore(e); w != nil {
+		detail, kept, receipt.Fork = detail+" "+r.applyHint(w), w.encoded, w.fork
+		receipt.Ignored, receipt.IgnoredPaths = uint32(w.ignored.Files), r.shown(w.ignored.Names)
+	}
+	receipt.Detail, receipt.Conflicts = summary.Shorten(r.Output.secrets.Mask(detail), detailLength), e.conflicts
 	finish := &pb.Finish{Receipt: receipt}
 	var uploads []storeclient.Upload
 	finish.Output, uploads = r.runBody(uploads, r.Output.encode(nil))
-	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
+	finish.KeptChanges, uploads = r.runBody(uploads, kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
 	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, func() {}, request)
 	if err = r.concluded(err); r.end != nil || len(uploads) == 0 {

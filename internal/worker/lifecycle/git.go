@@ -28,8 +28,13 @@ func (s *session) addRepository(socket Socket) error {
 	}
 	s.repository = gitrepo.New(s.ctx, options)
 	s.branch.SetRepository(s.repository)
+	return s.restoreRepository()
+}
+
+// restoreRepository makes the repository that of the branch's snapshot, once there are both.
+func (s *session) restoreRepository() error {
 	saved := s.start.repository
-	if saved == nil {
+	if saved == nil || s.repository == nil {
 		return nil
 	}
 	s.start.repository = nil

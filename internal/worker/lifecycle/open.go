@@ -60,6 +60,12 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 		s.deliveries.acknowledge(pending.Serial) // a conflict is kept until a caller has heard of it
 		return o.conflict(pending.Stale)
 	}
+	if untold, err := s.takeUntold(); err != nil {
+		s.handOver(err)
+		return nil
+	} else if len(untold) > 0 {
+		return o.conflict(untold)
+	}
 	// Another agent would be run again for this. Here that would lose the caller's work, so it is only reminded.
 	if owed := s.branch.Owed(); len(owed) > 0 {
 		return o.conflict(slices.DeleteFunc(slices.Clone(*s.stale.Load()), func(item agent.Stale) bool {
@@ -76,8 +82,10 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 		conflict = o.conflict(stale)
 		if conflict.Restarted = errors.Is(err, errAgain); conflict.Restarted {
 			s.repairs, s.refreshed = 0, 0
-			s.branch.Restart(s.attempt.Load().head, s.guard())
-			return true, nil
+			return true, s.restart()
+		}
+		if err == nil {
+			s.holdWork(nil) // the branch has it all
 		}
 		return len(stale) > 0, err
 	})
@@ -85,6 +93,21 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 		return nil
 	}
 	return conflict
+}
+
+// Heard says that the caller has had the last conflict, so that the branch's reads count as repairing it.
+func (o *Open) Heard(conflict *api.BranchConflict) {
+	if !conflict.Restarted {
+		o.session.tell(nil)
+	}
+}
+
+// Activity counts what the branch's programs have done.
+type Activity struct{ Looks, Refreshes uint64 }
+
+// Activity returns the counts so far.
+func (o *Open) Activity() Activity {
+	return Activity{o.session.branch.Looks(), o.session.refreshes.Load()}
 }
 
 func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {

@@ -146,7 +146,7 @@ type Socket interface {
 	LastRefresh() ([]agent.Stale, error)
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
-	// RestartUnheard says that whoever called SubmitOrRestart had gone before the branch started again.
+	// RestartUnheard says that whoever called Submit or SubmitOrRestart had gone before the next attempt began.
 	RestartUnheard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)

@@ -110,5 +110,7 @@ func (s *session) report(stale []agent.Stale) agent.Delivery {
 		s.refreshed++
 		_ = s.nameWinners(stale) // it fails only once the run is over
 	}
+	s.noteTold(stale)
+	s.refreshes.Add(1)
 	return s.deliveries.add(stale)
 }

@@ -34,6 +34,7 @@ func (s *session) rerun(why string) error {
 func (s *session) again() error {
 	same := *s.attempt.Load()
 	same.head, same.handed = max(same.head, s.branch.Version()), nil
+	same.used = same.used || s.stopAgent != nil
 	s.attempt.Store(&same)
 	return errAgain
 }
@@ -43,14 +44,12 @@ func (s *session) sealWork() error {
 	if s.effects != nil {
 		return nil
 	}
-	if s.unheard.Load() {
-		return s.rerun("it did not wait to hear that its branch had started again")
-	}
-	if len(s.deliveries.again().Stale) > 0 {
-		return s.rerun("it did not acknowledge the result of a refresh")
-	}
-	if owed := s.branch.Owed(); len(owed) > 0 {
-		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
+	if why := s.undone(); why != "" {
+		if s.start.stale && !s.repairedByCommand && !s.mended.Load() && !s.unheard.Load() {
+			return s.staleSnapshot(s.inheritedConflicts(), true)
+		}
+		s.setAside()
+		return s.rerun(why)
 	}
 	if err := s.seal(); err != nil {
 		return err
@@ -58,14 +57,29 @@ func (s *session) sealWork() error {
 	if err := s.checkScratch(); err != nil {
 		return scratchEnding(err)
 	}
-	if !s.repairedByCommand {
-		return nil
-	}
 	// An agent knows which of its writes still matter. A command that stands in for it does not.
-	if unwritten := s.branch.Unwritten(); len(unwritten) > 0 {
-		return s.rerun(fmt.Sprintf("the repair command did not change %q, as the agent had", unwritten[0]))
+	if s.repairedByCommand {
+		if unwritten := s.branch.Unwritten(); len(unwritten) > 0 {
+			return s.rerun(fmt.Sprintf("the repair command did not change %q, as the agent had", unwritten[0]))
+		}
+	}
+	if s.finished = len(s.branch.Owed()) == 0; s.finished {
+		s.branch.Finished()
 	}
 	return nil
+}
+
+// undone says why the agent cannot have finished its work, or returns "". A dry run may keep what a snapshot owes.
+func (s *session) undone() string {
+	switch owed := s.branch.Owed(); {
+	case s.unheard.Load():
+		return "it did not wait to hear that its branch had started again"
+	case len(s.deliveries.again().Stale) > 0:
+		return "it did not acknowledge the result of a refresh"
+	case len(owed) > 0 && (!s.dry() || s.repairedByCommand):
+		return fmt.Sprintf("the repair did not read %q again", owed[0])
+	}
+	return ""
 }
 
 // moveOn takes the branch to the head, for the attempt that repairs it.
@@ -82,7 +96,8 @@ func (s *session) repair() ([]agent.Stale, error) {
 	defer s.watch.pause()()
 	guard := s.guard()
 	guard.Judge = judge{s}
-	s.repairedByCommand = false
+	s.finished = false
+	s.branch.Withhold()
 	stale, err := s.branch.Repair(guard)
 	if errors.Is(err, branch.ErrCannotRepair) {
 		return nil, s.rerun(err.Error())
@@ -93,7 +108,7 @@ func (s *session) repair() ([]agent.Stale, error) {
 	if err := s.nameWinners(stale); err != nil {
 		return nil, err
 	}
-	s.branch.WithoutPaying(s.moveRepository)
+	s.moveRepository()
 	s.stale.Store(&stale)
 	return stale, nil
 }
@@ -150,11 +165,33 @@ func (s *session) repairWithCommand(stale []agent.Stale) error {
 	}
 	env := append([]string{staleVariable + "=" + strings.TrimSuffix(paths.String(), "\n")}, s.sandboxSpec().Env...)
 	s.repairedByCommand = !slices.Equal(s.spec.RepairCommand, s.spec.Command)
+	s.repairNews.acknowledge(s.repairNews.again().Serial)
+	if s.repairedByCommand || !s.spec.Open { // an open branch's caller has yet to hear
+		s.tell(stale)
+	}
 	code, err := s.runCommand(s.spec.RepairCommand, env, []byte(report.String()), true)
 	if err != nil || code == 0 {
 		return err
 	}
 	return s.rerun(fmt.Sprintf("the repair command exited with code %d", code))
+}
+
+// tell comes just before a program is given the report of a repair.
+func (s *session) tell(stale []agent.Stale) {
+	s.noteTold(stale)
+	s.branch.Told()
+}
+
+// noteTold takes each report of a repair or a refresh.
+func (s *session) noteTold(stale []agent.Stale) {
+	if !s.repairedByCommand {
+		s.mended.Store(true)
+		return
+	}
+	s.branch.StandIn()
+	if !s.repairNews.full() {
+		s.repairNews.add(stale)
+	}
 }
 
 // socket is the branch, with the calls that repair it.
@@ -170,6 +207,9 @@ func (k socket) ExpectRepair() error {
 }
 
 func (k socket) Stale() ([]agent.Stale, error) {
+	if stale, err := k.session.tellUntold(); err != nil || len(stale) > 0 {
+		return stale, err
+	}
 	if stale := k.session.stale.Load(); stale != nil {
 		return *stale, nil
 	}
@@ -177,23 +217,49 @@ func (k socket) Stale() ([]agent.Stale, error) {
 }
 
 func (k socket) Submit() (stale []agent.Stale, err error) {
-	_, err = k.session.submitFromAgent(func() (bool, error) {
-		stale, err = k.session.moveOn()
+	s := k.session
+	if stale, err = s.tellUntold(); err != nil || len(stale) > 0 {
+		return stale, err
+	}
+	_, err = s.submitFromAgent(func() (bool, error) {
+		if stale, err = s.moveOn(); err == nil {
+			s.tell(stale)
+		}
 		return len(stale) > 0, err
 	})
+	return stale, err
+}
+
+// tellUntold returns what the branch owes and its agent has not been told. No commit would be turned back for that.
+func (s *session) tellUntold() ([]agent.Stale, error) {
+	if s.checked != nil || s.submitting.Load() {
+		return nil, nil
+	}
+	s.steering.Lock()
+	defer s.steering.Unlock()
+	stale, err := s.takeUntold()
+	if len(stale) > 0 {
+		s.tell(stale)
+	}
 	return stale, err
 }
 
 func (k socket) SubmitOrRestart() (bool, error) {
 	s := k.session
 	return s.submitFromAgent(func() (bool, error) {
+		if s.repairedByCommand || s.misfit != nil {
+			return false, s.rerun("a fresh branch would have only the repair command's work")
+		}
 		s.repairs++
-		s.branch.Restart(s.attempt.Load().head, s.guard())
-		return true, nil
+		return true, s.restart()
 	})
 }
 
-func (k socket) RestartUnheard() { k.session.unheard.Store(true) }
+func (k socket) RestartUnheard() {
+	if s := k.session; s.start.restarted || !s.branch.Unheard() {
+		s.unheard.Store(true)
+	}
+}
 
 var errSubmitting = fmt.Errorf("the branch is being submitted already: %w", syscall.EINVAL)
 
@@ -204,10 +270,18 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	if !s.submitting.CompareAndSwap(false, true) {
 		return false, errSubmitting
 	}
+	release := s.branch.AwaitVerdict()
+	defer func() { release() }()
+	stopAgent := func() {
+		if s.end == nil { // the sandbox may be paused first, which waits for its calls
+			release()
+		}
+		s.stopAgent()
+	}
 	unsealed := s.sealWork() // stopping the agent takes a while, and what it does meanwhile must not land
 	if checks, err := s.checksToRun(); len(checks) > 0 || err != nil {
 		s.verdict = unsealed
-		s.stopAgent()
+		stopAgent()
 		return false, err
 	}
 	s.willRepair.Store(true)
@@ -216,14 +290,18 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 			return true, conflict
 		}
 		if err = s.retry(conflict, true); err == nil {
+			s.finished = false
+			s.branch.Unseal(s.guard())
+			release()
 			repairing, err = repair()
+			release = s.branch.AwaitVerdict()
 		}
 		return repairing || err != nil, err
 	})
 	if repairing = repairing && s.verdict == nil; repairing {
 		s.submitting.Store(false)
 	} else {
-		s.stopAgent()
+		stopAgent()
 	}
 	return repairing, nil
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -19,9 +21,8 @@ type origin struct {
 	// current is the one that the session began with, and repairs how many had been made by then.
 	current string
 	repairs uint32
-	// attempt is the last in which a session began, and mends says that its agent refreshed or repaired.
+	// attempt is the last in which a branch began.
 	attempt uint32
-	mends   bool
 }
 
 // start is what a session keeps of the snapshot that it began with.
@@ -31,6 +32,12 @@ type start struct {
 	repository *pb.SavedRepository
 	// stale says that some of the snapshot's reads had changed already.
 	stale bool
+	// undelivered is the serial of the last of the snapshot's reports that nobody had acknowledged.
+	undelivered uint64
+	// looks is the branch's count of them before any program used it.
+	looks uint64
+	// restarted says that the agent was running already.
+	restarted bool
 	// collected says that the last snapshot before a restart was found to be gone as it was loaded.
 	collected bool
 }
@@ -39,6 +46,8 @@ type start struct {
 func (r *Run) noteOrigin(accepted *pb.Start) {
 	if r.spec.Resume {
 		r.snapshotIDs.last.Store(accepted.Snapshot)
+	}
+	if r.spec.Resume || r.spec.AutoApply != nil {
 		r.origin.once = accepted.Snapshot
 	}
 	if move := r.request.Move; move != nil {
@@ -62,13 +71,24 @@ func (r *Run) lastSnapshot() string {
 // nextSnapshot returns the one that the next session starts from, or "".
 func (r *Run) nextSnapshot() string { return cmp.Or(r.origin.once, r.spec.FromSnapshot) }
 
+// restart gives an agent that is still running the branch that a new session would begin with.
+func (s *session) restart() error {
+	s.start = start{restarted: true, scratch: s.start.scratch}
+	if s.nextSnapshot() == "" {
+		s.branch.Restart(s.attempt.Load().head, s.guard())
+	}
+	return s.restore()
+}
+
 // restore starts the session's branch from a snapshot, if the run has one.
 func (s *session) restore() error {
 	if s.Arriving() {
 		return s.arrive()
 	}
 	id, former := s.nextSnapshot(), s.origin
-	s.origin = origin{current: id, attempt: s.began}
+	s.origin = origin{current: id, attempt: s.attempt.Load().Attempt}
+	mended := s.mended.Swap(false)
+	defer func() { s.start.looks = s.branch.Looks() }()
 	if id == "" {
 		return nil
 	}
@@ -80,9 +100,12 @@ func (s *session) restore() error {
 		err = s.resumeAfterLoss(saved, err)
 		s.start.collected = errors.Is(err, storeclient.ErrCollected)
 	case err == nil:
-		err = s.startFrom(saved, former)
+		err = s.startFrom(saved, former.attempt, mended)
 	}
 	defer s.repay()
+	if err == nil {
+		err = s.branch.Inherit()
+	}
 	if err != nil {
 		return s.checkCollected(err)
 	}
@@ -134,7 +157,7 @@ func (s *session) fetchSnapshot(id string) (*pb.SavedRun, error) {
 		return nil, err
 	}
 	saved := &pb.SavedRun{}
-	if err := saved.UnmarshalVT(encoded); err != nil || saved.Format != savedFormat {
+	if err := saved.UnmarshalVT(encoded); err != nil || saved.Format != savedFormat && saved.Format != newerFormat {
 		return nil, cannotStart("Snapshot %q is in a format that this worker cannot read.", id)
 	}
 	s.screenRepository(saved)
@@ -143,7 +166,7 @@ func (s *session) fetchSnapshot(id string) (*pb.SavedRun, error) {
 
 // resume brings a snapshot into the branch, and returns those of its reads that are stale.
 func (s *session) resume(saved *pb.SavedRun) ([]*pb.Stale, error) {
-	if err := s.checkNotLanded(s.branch.Version()); err != nil {
+	if err := s.checkNotLanded(max(s.branch.Version(), s.attempt.Load().head)); err != nil {
 		return nil, err
 	}
 	if err := s.pin(oldestVersion(saved)); err != nil { // every later session loads the snapshot anew
@@ -163,41 +186,62 @@ func oldestVersion(saved *pb.SavedRun) uint64 {
 }
 
 // startFrom gives the agent one chance to bring a stale snapshot up to date, and more only if it has shown that it can.
-func (s *session) startFrom(saved *pb.SavedRun, former origin) error {
+func (s *session) startFrom(saved *pb.SavedRun, formerAttempt uint32, mended bool) error {
 	if saved.Move != nil { // it has no family
-		return cannotStart("Snapshot %q only served to move an open branch.", s.origin.current)
+		return cannotStart("Snapshot %q only served to move a run to another worker.", s.origin.current)
 	}
 	stale, err := s.resume(saved)
 	if err != nil || !s.start.stale {
 		return err
 	}
-	conflicts, err := s.nameConflicts(stale, s.branch.Names())
-	if err != nil {
-		return err
-	}
-	if len(stale) == 0 {
-		unread := s.branch.Owed()
-		for _, item := range saved.Undelivered {
-			unread = append(unread, item.Path)
+	conflicts := s.inheritedConflicts(branch.LoadStale(saved.Undelivered...)...)
+	if len(stale) > 0 {
+		if conflicts, err = s.nameConflicts(stale, s.branch.Names()); err != nil {
+			return err
 		}
-		conflicts[0].Path = s.shown(unread)[0]
 	}
-	if former.attempt == s.began || former.attempt != 0 && !former.mends {
-		return s.staleSnapshot(conflicts)
+	if formerAttempt == s.origin.attempt || formerAttempt != 0 && !mended && !s.spec.Open {
+		return s.staleSnapshot(conflicts, false)
 	}
 	s.notice("%s has changed since the snapshot read it, so this run must refresh or repair to land", conflicts[0].Path)
-	return nil
+	return s.oweUnlessAble(stale, formerAttempt != 0 && s.spec.Open)
+}
+
+// oweUnlessAble moves the branch past a snapshot's stale reads if no conflict could: the token's holder may not lose,
+// and an open branch that has started again would only do so once more.
+func (s *session) oweUnlessAble(stale []*pb.Stale, repairFailed bool) error {
+	if len(stale) == 0 || !repairFailed && !s.attempt.Load().Token {
+		return nil
+	}
+	return s.branch.OweStaleReads(judge{s})
+}
+
+// inheritedConflicts names the first of the changes that the branch has moved past, and that nobody has heard of.
+func (s *session) inheritedConflicts(undelivered ...agent.Stale) []*api.Conflict {
+	unheard := slices.Concat(s.branch.OwedChanges(), s.deliveries.again().Stale, undelivered)
+	if len(unheard) == 0 {
+		return nil
+	}
+	return []*api.Conflict{{Path: s.shown([]string{unheard[0].Path})[0]}}
 }
 
 // resumeAfterLoss starts from the run's last snapshot, or else from the beginning if that is of no use.
 func (s *session) resumeAfterLoss(saved *pb.SavedRun, fetching error) error {
 	if unusable, ok := errors.AsType[*ending](fetching); ok {
 		s.notice("not going on from the last snapshot. %s", unusable.detail)
+		s.origin.attempt = 0
 		return s.again()
 	} else if fetching != nil {
 		return fetching
 	}
-	if _, err := s.resume(saved); err != nil {
+	if saved.Move.GetExplored() != nil {
+		return s.resumeExplored(saved)
+	} else if !s.spec.Resume {
+		s.origin.attempt = 0
+		return s.again()
+	}
+	stale, err := s.resume(saved)
+	if err != nil {
 		return err
 	}
 	if s.start.stale && !saved.WillRepair && !s.repairsByCommand() && !s.dry() {
@@ -207,7 +251,7 @@ func (s *session) resumeAfterLoss(saved *pb.SavedRun, fetching error) error {
 	}
 	s.notice("going on from snapshot %s", s.origin.current)
 	s.start.stale = false // after a conflict, the command can do its work from the beginning
-	return nil
+	return s.oweUnlessAble(stale, false)
 }
 
 // adopt takes all that a snapshot has beside its branch.
@@ -219,7 +263,7 @@ func (s *session) adopt(saved *pb.SavedRun) (err error) {
 	s.author.Store(saved.Author)
 	s.readHistory.Store(saved.ReadHistory)
 	s.stale.Store(new(branch.LoadStale(saved.Stale...)))
-	s.deliveries.add(branch.LoadStale(saved.Undelivered...))
+	s.start.undelivered = s.deliveries.add(branch.LoadStale(saved.Undelivered...)).Serial
 	for _, name := range saved.Branch.OwnMailboxes {
 		s.mailboxes.Store(name, true)
 	}
@@ -228,21 +272,28 @@ func (s *session) adopt(saved *pb.SavedRun) (err error) {
 	return err
 }
 
-// repairInherited gives the repair command whatever the snapshot's agent had yet to read, and this one has not.
-// No commit would be turned back for that, since the branch is past those changes.
-func (s *session) repairInherited() error {
-	submitted := s.end != nil || s.effects != nil
-	if !s.start.stale || !s.repairsByCommand() || submitted {
-		return nil
+// takeUntold begins a repair of the changes that the branch has moved past, and that none of its programs has heard of.
+func (s *session) takeUntold() ([]agent.Stale, error) {
+	stale, err := s.branch.Untold()
+	if stale = append(stale, s.deliveries.take(s.start.undelivered)...); err != nil || len(stale) == 0 {
+		return nil, err
 	}
-	undelivered := s.deliveries.again()
-	stale := append(s.branch.OwedChanges(), undelivered.Stale...)
-	if len(stale) == 0 {
-		return nil
-	}
-	s.deliveries.acknowledge(undelivered.Serial)
 	s.stale.Store(&stale)
 	s.repairs++
+	return stale, nil
+}
+
+// repairInherited gives the repair command whatever the snapshot's agent had yet to deal with, and this one was not told.
+// No commit would be turned back for that, since the branch is past those changes.
+func (s *session) repairInherited() error {
+	if submitted := s.end != nil || s.effects != nil; submitted || !s.repairsByCommand() || s.unheard.Load() {
+		return nil
+	}
+	stale, err := s.takeUntold()
+	if len(stale) == 0 {
+		return err
+	}
+	s.setAside()
 	return s.repairWithCommand(stale)
 }
 
@@ -255,17 +306,16 @@ func (s *session) checkSnapshotConflict(stale []*pb.Stale, conflicts []*api.Conf
 	if err := s.checkNotLanded(newest); err != nil {
 		return err
 	}
-	s.origin.mends = s.origin.mends || s.willRepair.Load()
-	if s.start.stale && !repair && !s.origin.mends {
-		return s.keepingIfAble(s.staleSnapshot(conflicts))
+	if s.start.stale && !repair && !s.mended.Load() {
+		return s.staleSnapshot(conflicts, s.effects != nil)
 	}
 	return nil
 }
 
-func (s *session) staleSnapshot(conflicts []*api.Conflict) *ending {
+func (s *session) staleSnapshot(conflicts []*api.Conflict, keeps bool) *ending {
 	e := cannotStart("Its snapshot read %q, which has changed since. To land it, start from it with an agent that calls "+
 		"`branchyard refresh`, with --repair, or as an open branch.", conflicts[0].Path)
-	if !s.attempt.Load().Token { // or it would count as a sixth abort
+	if e.keeps = keeps; !s.attempt.Load().Token { // or it would count as a sixth abort
 		e.reason, e.conflicts = api.ReasonConflict, conflicts
 	}
 	return e

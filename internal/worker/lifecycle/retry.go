@@ -93,6 +93,7 @@ func (s *session) endAttempt(conflict *branch.Conflict, repair bool) (*pb.Retry,
 	if s.lastAttempt() {
 		return nil, s.noteFork(s.outOfAttempts(conflicts))
 	}
+	s.setAside()
 	s.remember(s.branch, conflict.Stale)
 	s.Output.flush()
 	s.footprint.Finished, s.effects = s.footprint.Finished || s.effects != nil, nil
@@ -111,9 +112,8 @@ func (r *Run) sendRetry(retry *pb.Retry) error {
 }
 
 func (s *session) outOfAttempts(conflicts []*api.Conflict) error {
-	e := &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
+	return &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts, keeps: s.effects != nil,
 		detail: fmt.Sprintf("Its last attempt lost %q to %s.", conflicts[0].Path, winner(conflicts[0]))}
-	return s.keepingIfAble(e)
 }
 
 func winner(conflict *api.Conflict) string {

@@ -71,6 +71,9 @@ type Run struct {
 	staged    staging
 	origin    origin
 	fork      uint64 // what the last attempt saw
+	work      *work  // what is kept if the run ends now
+	// appliedReadAt is the snapshot that was read by the agent whose changes this run applies.
+	appliedReadAt uint64
 	// interruption is what the next attempt must wait out.
 	interruption *interruption
 	// What a built-in agent printed, such as a received message. It is output only if that attempt commits.
@@ -85,6 +88,8 @@ type Run struct {
 	readHistory      atomic.Bool
 	// A built-in agent has changed a file whose rule has a check.
 	metRuleCheck atomic.Bool
+	// mended says that the agent itself has refreshed or repaired since its branch began.
+	mended atomic.Bool
 	// explored is set once the agent of a run that applies its own changes is done.
 	explored atomic.Pointer[explored]
 }
@@ -99,6 +104,7 @@ type attempt struct {
 	began       time.Time
 	footprint   *pb.Footprint // for which it was started
 	handed      []*pb.Entry   // true at head
+	used        bool          // a program has run since head was the newest version
 }
 
 // holds reports whether others may be waiting for the attempt.
@@ -131,6 +137,7 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	defer r.kill(nil)
 	defer r.Output.close()
 	defer r.repay()
+	defer r.holdWork(nil)
 	defer r.carry(nil)
 	if answer := r.accept(nonce, false); answer != nil {
 		return answer

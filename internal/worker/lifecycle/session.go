@@ -60,7 +60,8 @@ type session struct {
 	unheard    atomic.Bool // the branch has started again, and the agent does not know
 	began      uint32      // the attempt in which the agent started
 
-	memoryPolls atomic.Int64 // calls of awaitMemory
+	refreshes   atomic.Uint64 // with those that found nothing
+	memoryPolls atomic.Int64  // calls of awaitMemory
 	// interruptReserve is set while an open branch waits for a reservation.
 	interruptReserve atomic.Pointer[context.CancelCauseFunc]
 
@@ -71,7 +72,10 @@ type session struct {
 
 	misfit *builtin.Diverged // the part of an apply that was left to the repair command
 
-	repairedByCommand bool // another program than the agent has been given the last conflict
+	repairedByCommand bool // another program than the agent has been given a conflict
+	// repairNews has what that program has been told.
+	repairNews deliveries
+	finished   bool // the branch is sealed, and nothing of its work is left to repair
 
 	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
 }
@@ -159,7 +163,7 @@ func (s *session) enterSlot() (version uint64, err error) {
 		return 0, err
 	}
 	s.waitedSince(start)
-	if attempt.holds() || s.host.Clock.Now().Sub(start) < longWait {
+	if !attempt.used && (attempt.holds() || s.host.Clock.Now().Sub(start) < longWait) {
 		return attempt.head, nil
 	}
 	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})
@@ -214,7 +218,7 @@ func (s *session) guard() branch.Guard {
 		return branch.Guard{}
 	}
 	// Work that will be repaired or kept is worth finishing.
-	kept := s.willRepair.Load() || s.repairsByCommand() || s.lastAttempt()
+	kept := s.willRepair.Load() || s.repairsByCommand() || s.lastAttempt() || s.spec.FromSnapshot != "" && s.checked == nil
 	return branch.Guard{
 		Judge: judge{s}, StopEarly: !kept && !s.footprint.OnTrial(attempt.Start), Reserving: attempt.Reserving, Token: attempt.Token,
 		Held: reservation.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -23,8 +24,8 @@ import (
 // A snapshot is stored as the kept changes of a run of its own, which has the snapshot's id and ends at once. So it is
 // replicated, charged to its tenant and collected as those are, and the version that it was taken at is kept with it.
 
-// savedFormat is pb.SavedRun.Format.
-const savedFormat = 2
+// These are the values of pb.SavedRun.Format.
+const savedFormat, newerFormat = 2, 4
 
 // snapshotIDs makes names that nobody can guess. It is safe for concurrent use.
 type snapshotIDs struct {
@@ -87,19 +88,49 @@ func (s *session) save(scratch []byte, keep []string, withGit bool, loan *loan) 
 		}
 		return loan.take(size)
 	}
-	saved = &pb.SavedRun{
-		Format: savedFormat, Scratch: scratch, ReadHistory: s.readHistory.Load(), WillRepair: s.willRepair.Load(),
+	s.takeGitMessage()
+	saved = s.describeRun()
+	saved.Scratch = scratch
+	if err = s.saveBranch(saved, keep, withGit, afford); err == nil {
+		s.saveRepair(saved)
+	}
+	return saved, err
+}
+
+// describeRun returns a snapshot that lacks only its branch and its scratch.
+func (s *session) describeRun() *pb.SavedRun {
+	saved := &pb.SavedRun{
+		Format: savedFormat, ReadHistory: s.readHistory.Load(), WillRepair: s.willRepair.Load(),
 		Repairs: s.repairs + s.origin.repairs, Refreshes: s.refreshed,
 		Undelivered: branch.SaveStale(s.deliveries.again().Stale...),
 	}
 	saved.Sandbox = inheritSandbox(&api.RunSpec{}, s.sandboxSpec())
-	s.takeGitMessage()
 	saved.Message, _ = s.ownMessage.Load().(string)
 	saved.Author, _ = s.author.Load().(string)
 	if stale := s.stale.Load(); stale != nil {
 		saved.Stale = branch.SaveStale(*stale...)
 	}
-	return saved, s.saveBranch(saved, keep, withGit, afford)
+	return saved
+}
+
+// saveRepair has a snapshot say what a repair command is still at work on, so that a run from it hears of that too.
+func (s *session) saveRepair(saved *pb.SavedRun) {
+	named := map[string]bool{}
+	for _, item := range saved.Undelivered {
+		named[item.Path] = true
+	}
+	for _, name := range saved.Branch.Owed {
+		named[name] = true
+	}
+	for _, item := range s.repairNews.again().Stale {
+		if !named[item.Path] {
+			saved.Undelivered = append(saved.Undelivered, branch.SaveStale(item)...)
+			saved.Branch.Debts = slices.DeleteFunc(saved.Branch.Debts, func(d *pb.SavedDebt) bool { return d.Stale.Path == item.Path })
+		}
+	}
+	if slices.ContainsFunc(saved.Branch.DroppedWrites, (*pb.Dropped).GetShown) {
+		saved.Format = newerFormat
+	}
 }
 
 // store returns once a snapshot is durable.

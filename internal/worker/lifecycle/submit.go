@@ -51,7 +51,7 @@ func (s *session) submit(staged func()) error {
 		return s.keepForApply()
 	}
 	if s.spec.DryRun {
-		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
+		return cmp.Or[error](s.keep(), &ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run."})
 	}
 
 	rest, err := s.logChunks(effects)
@@ -83,8 +83,8 @@ func (s *session) submit(staged func()) error {
 		return s.stageAndCall(ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	})
 	if barred, ok := errors.AsType[*ending](err); ok && barred.reason == api.ReasonForbidden {
-		barred.detail = s.Output.secrets.Mask(barred.detail)
-		return s.keepingIfAble(barred)
+		barred.keeps = true
+		return barred
 	} else if err != nil {
 		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
 		return s.concluded(err)

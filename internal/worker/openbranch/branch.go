@@ -50,9 +50,10 @@ type Branch struct {
 	conflict *api.BranchConflict // the latest
 	// No command has started since that conflict.
 	unrepaired bool
+	hearing    hearing
 
 	worked        bool // a command has started since the branch was last fresh
-	untold        bool // no reply has carried the latest conflict
+	untold        bool // no caller has heard of the latest conflict
 	closed, ended bool
 
 	began      bool              // it has had a supervisor
@@ -68,6 +69,7 @@ type Branch struct {
 type commit struct {
 	message string
 	lost    bool
+	answer  *api.BranchConflict // the last that this worker gave
 }
 
 // New returns the branch for a run, and makes the supervisor that run's agent.
@@ -102,6 +104,7 @@ func (b *Branch) Drive(ctx context.Context, request *pb.Drive) (reply *api.Branc
 		err = b.input(ctx, request.GetInput(), reply)
 	case request.GetCommit() != nil:
 		err = b.commit(ctx, request.GetCommit(), reply)
+		b.await(ctx, func() bool { return !b.hearing.due }) // a running command may be set to repair at once
 	case request.GetClose() != nil:
 		if b.closed = true; b.link == nil && b.pending == nil && !b.worked {
 			b.Abandon()
@@ -119,6 +122,9 @@ func (b *Branch) Drive(ctx context.Context, request *pb.Drive) (reply *api.Branc
 }
 
 func (b *Branch) commit(ctx context.Context, request *api.CommitRequest, reply *api.BranchReply) error {
+	if request.Heard {
+		return b.confirm(request.Call, reply)
+	}
 	if b.commits[request.Call] == nil && !b.closed {
 		if len(b.commits) == maxCalls {
 			return fmt.Errorf("a branch may be asked to commit %d times at most", maxCalls)
@@ -130,7 +136,9 @@ func (b *Branch) commit(ctx context.Context, request *api.CommitRequest, reply *
 		b.commits[request.Call] = b.pending
 	}
 	if asked := b.commits[request.Call]; b.await(ctx, func() bool { return asked != nil && asked.lost }) && ctx.Err() == nil {
-		reply.Conflict, b.untold = b.conflict, false
+		if reply.Conflict, asked.answer = b.conflict, b.conflict; !request.Confirms {
+			b.hear(false)
+		}
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, reply *api.
 }
 
 func (b *Branch) takesCommands() bool {
-	return b.link != nil && b.pending == nil && b.move == nil && !b.moving && !b.closed
+	return b.link != nil && !b.hearing.due && b.pending == nil && b.move == nil && !b.moving && !b.closed
 }
 
 func (b *Branch) start(request *api.ExecRequest) error {

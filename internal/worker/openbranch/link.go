@@ -107,9 +107,13 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 		return false
 	}
 	l.open.SetSandbox(&l.sandbox)
-	b.link, b.began = l, true
+	b.link, b.began, b.hearing.due = l, true, b.conflict != nil && !b.untold
 	b.notify()
 	for b.await(l.ctx, b.hasOrder) && l.ctx.Err() == nil {
+		if b.hearing.due {
+			b.passOnHearing(l)
+			continue
+		}
 		if b.pending == nil && !b.closed {
 			if b.leave(l) {
 				l.last = true
@@ -121,9 +125,8 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 			l.stop()
 			return true
 		}
-		// A caller that missed the news of a conflict, and asks again, must not land what is left of its work.
 		conflict, message := b.conflict, b.pending.message
-		if !b.unrepaired {
+		if b.mayBeRepaired(l) {
 			b.unlocked(func() { conflict = l.open.Commit(message) })
 		}
 		if conflict == nil {
@@ -156,7 +159,7 @@ func (b *Branch) begin(l *link) bool {
 }
 
 func (b *Branch) hasOrder() bool {
-	return b.pending != nil || b.closed || b.move != nil && !b.extending
+	return b.hearing.due || b.pending != nil || b.closed || b.move != nil && !b.extending
 }
 
 // listen hears of commands' exits, until the connection ends or has anything else.

@@ -1,8 +1,8 @@
 // Package snapshotbackup carries runs' snapshots from one cluster to another that has none of its history.
 //
 // A snapshot's reads are true at an old version, and a backup holds only its own. So Export moves each snapshot to the
-// backup's version, as a repair would. Each stale read stays owed, with its diff, so a run from the snapshot
-// must still refresh or repair before it lands. Bind then points the reads at the restored files.
+// backup's version. Each stale read stays owed, with its diff and any write that rested on it, so a run from the
+// snapshot must still refresh or repair before it lands. Bind then points the reads at the restored files.
 package snapshotbackup
 
 import (
@@ -85,7 +85,7 @@ func (w *world) export(ctx context.Context, id string, visit func(*api.SnapshotP
 	}
 	part := &api.SnapshotPart{Id: id, Tenant: end.Receipt.Tenant}
 	switch err := w.advance(ctx, part.Tenant, saved); {
-	case errors.Is(err, branch.ErrCannotRepair), errors.Is(err, branch.ErrForbidden), errors.Is(err, limits.ErrExceeded):
+	case errors.Is(err, branch.ErrForbidden), errors.Is(err, limits.ErrExceeded):
 		part.Unusable = err.Error()
 	case err != nil:
 		return err
@@ -129,6 +129,7 @@ func (Converter) Bind(ctx context.Context, at storeclient.Snapshot, encoded []by
 		return nil, fmt.Errorf("%w: it cannot be read", os.ErrInvalid)
 	}
 	saved.Branch.Version, saved.Branch.Origin = at.Version, at.Version
+	forgetVersions(saved)
 	looked := slices.DeleteFunc(slices.Clone(saved.Branch.Entries), func(e *pb.SavedEntry) bool { return e.Base == nil })
 	for entries := range slices.Chunk(looked, lookupBatch) {
 		if err := bindEntries(ctx, at, entries); err != nil {
@@ -136,6 +137,21 @@ func (Converter) Bind(ctx context.Context, at storeclient.Snapshot, encoded []by
 		}
 	}
 	return saved.MarshalVT()
+}
+
+// forgetVersions takes the old cluster's versions out of what a snapshot owes. Here they are other commits', or yet to come.
+func forgetVersions(saved *pb.SavedRun) {
+	saved.Branch.StaleSince = 0
+	for _, dropped := range saved.Branch.DroppedWrites {
+		dropped.Fork = 0
+	}
+	reports := slices.Concat(saved.Stale, saved.Undelivered)
+	for _, debt := range saved.Branch.Debts {
+		reports = append(reports, cmp.Or(debt.Stale, &pb.SavedStale{}))
+	}
+	for _, report := range reports {
+		report.Version = 0
+	}
 }
 
 func bindEntries(ctx context.Context, at storeclient.Snapshot, entries []*pb.SavedEntry) error {

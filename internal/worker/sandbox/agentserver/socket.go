@@ -30,7 +30,7 @@ type Branch interface {
 	LastRefresh() ([]agent.Stale, error)
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
-	// RestartUnheard says that whoever called SubmitOrRestart had gone before the branch started again.
+	// RestartUnheard says that whoever called Submit or SubmitOrRestart had gone before the next attempt began.
 	RestartUnheard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
@@ -77,10 +77,10 @@ func (s *Server) Serve(connection io.ReadWriter) {
 	}
 }
 
-// deliver sends a reply. The branch hears if it told of a restart, and did not get through.
+// deliver sends a reply. The branch hears if it told of a repair or a restart, and did not get through.
 func (s *Server) deliver(verb string, reply fields, connection io.Writer, meter *meter) error {
 	defer meter.reset()
-	restarted := verb == restartVerb && len(reply) > 1 && string(reply[0]) == "ok"
+	restarted := (verb == restartVerb || verb == submitVerb) && len(reply) > 1 && string(reply[0]) == "ok"
 	var refusal error
 	if size(reply) > largeFrame {
 		if refusal = meter.cover(size(reply)); refusal != nil {

@@ -75,7 +75,7 @@ var verbs = map[string]struct {
 	"messages": {1, func(b Branch, f fields) (fields, error) { return b.Messages(string(f[0])) }},
 
 	"expect_repair": {0, func(b Branch, _ fields) (fields, error) { return nil, b.ExpectRepair() }},
-	"submit":        {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Submit()) }},
+	submitVerb:      {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Submit()) }},
 	"stale":         {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Stale()) }},
 	restartVerb: {0, func(b Branch, _ fields) (fields, error) {
 		restarted, err := b.SubmitOrRestart()
@@ -97,7 +97,7 @@ var verbs = map[string]struct {
 	}},
 }
 
-const restartVerb = "submit_or_restart"
+const submitVerb, restartVerb = "submit", "submit_or_restart"
 
 // numbered parses a call's second argument.
 func numbered(call func(Branch, fields, int64) (fields, error)) func(Branch, fields) (fields, error) {
