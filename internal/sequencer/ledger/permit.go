@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -35,4 +37,10 @@ func barred(tenant *api.Tenant, permit *pb.Permit, commit *pb.Commit) string {
 		}
 	}
 	return ""
+}
+
+// checksOutdated reports whether a commit might now have other checks, or get another verdict from them.
+func checksOutdated(config *pb.Config, tenant *api.Tenant, under *pb.CheckedUnder) bool {
+	return under != nil && (under.PolicyVersion != config.PolicyVersion ||
+		len(under.Sandbox) > 0 && !bytes.Equal(under.Sandbox, image.SandboxDigest(config.Images, tenant)))
 }

@@ -54,6 +54,13 @@ func Find(images []*api.Image, name, tenant string) (*api.Image, error) {
 	return nil, fmt.Errorf("there is no image %.200q for the tenant %q: see `branchyard image list`", name, tenant)
 }
 
+// SandboxDigest changes with whatever a tenant's settings put in a sandbox: its root, its secrets and its hosts.
+func SandboxDigest(images []*api.Image, tenant *api.Tenant) []byte {
+	root, _ := Find(images, tenant.Image, tenant.Name) // most tenants have none
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", root.GetDigest(), tenant.Rootfs, tenant.Secrets, tenant.AllowHosts))
+	return digest[:]
+}
+
 // Config is the part of an OCI configuration that matters here.
 type Config struct {
 	OS           string `json:"os"`

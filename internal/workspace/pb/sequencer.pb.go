@@ -78,6 +78,8 @@ const (
 	Response_SEARCH_AGAIN Response_Status = 20
 	// Submit: the tenant's limits no longer allow it. See error.
 	Response_FORBIDDEN Response_Status = 60
+	// Submit: what checked_under names has changed. Run the checks that now apply, and submit again.
+	Response_CHECK_AGAIN Response_Status = 61
 )
 
 // Enum value maps for Response_Status.
@@ -97,6 +99,7 @@ var (
 		11: "SUPERSEDED",
 		20: "SEARCH_AGAIN",
 		60: "FORBIDDEN",
+		61: "CHECK_AGAIN",
 	}
 	Response_Status_value = map[string]int32{
 		"OK":           0,
@@ -113,6 +116,7 @@ var (
 		"SUPERSEDED":   11,
 		"SEARCH_AGAIN": 20,
 		"FORBIDDEN":    60,
+		"CHECK_AGAIN":  61,
 	}
 )
 
@@ -2006,7 +2010,8 @@ type Submit struct {
 	// Set if the commit has searches.
 	Searched *Searched `protobuf:"bytes,20,opt,name=searched,proto3" json:"searched,omitempty"`
 	// Unset if the run has the operator's rights.
-	Permit        *Permit `protobuf:"bytes,60,opt,name=permit,proto3" json:"permit,omitempty"`
+	Permit        *Permit       `protobuf:"bytes,60,opt,name=permit,proto3" json:"permit,omitempty"`
+	CheckedUnder  *CheckedUnder `protobuf:"bytes,62,opt,name=checked_under,json=checkedUnder,proto3" json:"checked_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2090,6 +2095,67 @@ func (x *Submit) GetPermit() *Permit {
 	return nil
 }
 
+func (x *Submit) GetCheckedUnder() *CheckedUnder {
+	if x != nil {
+		return x.CheckedUnder
+	}
+	return nil
+}
+
+// CheckedUnder names the settings that decided a commit's checks. The leader compares them with those in force.
+type CheckedUnder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PolicyVersion uint64                 `protobuf:"varint,1,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	// A digest of what the tenant's settings put in a sandbox. It is empty if no check ran.
+	Sandbox       []byte `protobuf:"bytes,2,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckedUnder) Reset() {
+	*x = CheckedUnder{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckedUnder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckedUnder) ProtoMessage() {}
+
+func (x *CheckedUnder) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckedUnder.ProtoReflect.Descriptor instead.
+func (*CheckedUnder) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CheckedUnder) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *CheckedUnder) GetSandbox() []byte {
+	if x != nil {
+		return x.Sandbox
+	}
+	return nil
+}
+
 // A Permit says which of its tenant's limits a commit has been held to. The leader compares them with those in force.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2103,7 +2169,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2181,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2194,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Permit) GetReviewed() bool {
@@ -2174,7 +2240,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2252,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2265,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -2259,7 +2325,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2337,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2350,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -2336,7 +2402,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2414,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2427,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -2437,7 +2503,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2515,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2528,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -2612,7 +2678,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2690,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2703,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Demand) GetTenant() string {
@@ -2689,7 +2755,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2767,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2780,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -2791,7 +2857,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2869,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2882,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -2887,7 +2953,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2965,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2978,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHead) GetPin() bool {
@@ -2941,7 +3007,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3019,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3032,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRun) GetRun() string {
@@ -2995,7 +3061,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3073,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3086,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -3048,7 +3114,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3126,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3139,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -3101,7 +3167,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3179,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3192,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Kill) GetRun() string {
@@ -3158,7 +3224,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3236,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3249,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -3241,7 +3307,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3319,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3332,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -3364,7 +3430,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x94\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xa5\n" +
 	"\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
@@ -3398,7 +3464,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tworkloads\x18\xaa\x01 \x01(\v2\x1d.branchyard.cluster.WorkloadsR\tworkloads\x12\x1e\n" +
 	"\n" +
 	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12'\n" +
-	"\x0fconfig_is_delta\x18\x83\x01 \x01(\bR\rconfigIsDelta\"\xcd\x01\n" +
+	"\x0fconfig_is_delta\x18\x83\x01 \x01(\bR\rconfigIsDelta\"\xde\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3418,7 +3484,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
 	"\fSEARCH_AGAIN\x10\x14\x12\r\n" +
-	"\tFORBIDDEN\x10<\"=\n" +
+	"\tFORBIDDEN\x10<\x12\x0f\n" +
+	"\vCHECK_AGAIN\x10=\"=\n" +
 	"\tWorkloads\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12\x16\n" +
 	"\x06ratios\x18\x02 \x03(\x02R\x06ratios\"\xee\x03\n" +
@@ -3516,7 +3583,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"StageProof\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xf1\x02\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xb8\x03\n" +
 	"\x06Submit\x122\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
@@ -3524,7 +3591,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\x12#\n" +
 	"\rown_mailboxes\x18\x05 \x03(\tR\fownMailboxes\x128\n" +
 	"\bsearched\x18\x14 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearched\x122\n" +
-	"\x06permit\x18< \x01(\v2\x1a.branchyard.cluster.PermitR\x06permitJ\x04\b=\x10>\"n\n" +
+	"\x06permit\x18< \x01(\v2\x1a.branchyard.cluster.PermitR\x06permit\x12E\n" +
+	"\rchecked_under\x18> \x01(\v2 .branchyard.cluster.CheckedUnderR\fcheckedUnderJ\x04\b=\x10>\"O\n" +
+	"\fCheckedUnder\x12%\n" +
+	"\x0epolicy_version\x18\x01 \x01(\x04R\rpolicyVersion\x12\x18\n" +
+	"\asandbox\x18\x02 \x01(\fR\asandbox\"n\n" +
 	"\x06Permit\x12\x1a\n" +
 	"\breviewed\x18\x01 \x01(\bR\breviewed\x12!\n" +
 	"\fpassed_check\x18\x02 \x03(\tR\vpassedCheck\x12%\n" +
@@ -3648,7 +3719,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -3668,37 +3739,38 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Reserve)(nil),         // 15: branchyard.cluster.Reserve
 	(*StageProof)(nil),      // 16: branchyard.cluster.StageProof
 	(*Submit)(nil),          // 17: branchyard.cluster.Submit
-	(*Permit)(nil),          // 18: branchyard.cluster.Permit
-	(*Retry)(nil),           // 19: branchyard.cluster.Retry
-	(*Finish)(nil),          // 20: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 21: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 22: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 23: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 24: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 25: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 26: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 27: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 28: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 29: branchyard.cluster.Recall
-	(*Kill)(nil),            // 30: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 31: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 32: branchyard.cluster.Configure
-	(*GetChanges)(nil),      // 33: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 34: branchyard.v1.Receipt
-	(*Config)(nil),          // 35: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 36: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 37: branchyard.v1.Reservation
-	(*Changes)(nil),         // 38: branchyard.cluster.Changes
-	(*Entry)(nil),           // 39: branchyard.cluster.Entry
-	(*Commit)(nil),          // 40: branchyard.cluster.Commit
-	(*Body)(nil),            // 41: branchyard.cluster.Body
-	(*Searched)(nil),        // 42: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 43: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 44: branchyard.cluster.Mutation
-	(*Node)(nil),            // 45: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 46: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 47: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 48: branchyard.v1.Image
+	(*CheckedUnder)(nil),    // 18: branchyard.cluster.CheckedUnder
+	(*Permit)(nil),          // 19: branchyard.cluster.Permit
+	(*Retry)(nil),           // 20: branchyard.cluster.Retry
+	(*Finish)(nil),          // 21: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 22: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 23: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 24: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 25: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 26: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 27: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 28: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 29: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 30: branchyard.cluster.Recall
+	(*Kill)(nil),            // 31: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 32: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 33: branchyard.cluster.Configure
+	(*GetChanges)(nil),      // 34: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 35: branchyard.v1.Receipt
+	(*Config)(nil),          // 36: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 37: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 38: branchyard.v1.Reservation
+	(*Changes)(nil),         // 39: branchyard.cluster.Changes
+	(*Entry)(nil),           // 40: branchyard.cluster.Entry
+	(*Commit)(nil),          // 41: branchyard.cluster.Commit
+	(*Body)(nil),            // 42: branchyard.cluster.Body
+	(*Searched)(nil),        // 43: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 44: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 45: branchyard.cluster.Mutation
+	(*Node)(nil),            // 46: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 47: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 48: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 49: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -3707,65 +3779,66 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	11, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
 	15, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
 	17, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	19, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	20, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	21, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	22, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	26, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	27, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	30, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	31, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	32, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	29, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	28, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	33, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	20, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	21, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	22, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	23, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	27, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	28, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	31, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	32, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	33, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	30, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	29, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	34, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
 	6,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
 	7,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	34, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	35, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	35, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	36, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	37, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	22, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	25, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	38, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	36, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	37, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	38, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	23, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	26, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	39, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
 	5,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	39, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	34, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	40, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	35, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
 	13, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
 	3,  // 33: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
 	12, // 34: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
 	2,  // 35: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
 	14, // 36: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
 	10, // 37: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	40, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	34, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	41, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	41, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	35, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	42, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
 	16, // 41: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	42, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	18, // 43: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	43, // 44: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	10, // 45: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	34, // 46: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	41, // 47: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	41, // 48: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	16, // 49: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	44, // 50: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	16, // 51: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	45, // 52: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	24, // 53: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	25, // 54: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	23, // 55: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	46, // 56: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	46, // 57: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	47, // 58: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	48, // 59: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	43, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	19, // 43: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	18, // 44: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
+	44, // 45: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	10, // 46: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	35, // 47: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	42, // 48: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	42, // 49: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	16, // 50: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	45, // 51: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	16, // 52: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	46, // 53: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	25, // 54: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	26, // 55: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	24, // 56: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	47, // 57: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	47, // 58: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	48, // 59: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	49, // 60: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -3797,15 +3870,15 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_GetChanges)(nil),
 	}
 	file_branchyard_cluster_sequencer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[21].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[31].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[22].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
