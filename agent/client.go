@@ -56,8 +56,13 @@ func Dial(path string) (*Client, error) {
 	return &Client{socket: socket, reader: bufio.NewReader(socket), writer: bufio.NewWriter(socket)}, nil
 }
 
-// Close closes the connection. The branch keeps its changes.
-func (c *Client) Close() error { return c.socket.Close() }
+// Close closes the connection, and fails a call that waits. The branch keeps its changes.
+func (c *Client) Close() error {
+	raw, _ := c.socket.SyscallConn() // fails only for a nil file
+	// A call that waits keeps the descriptor open. Close reports a connection that is closed already.
+	_ = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
+	return c.socket.Close()
+}
 
 // call sends one request. The result is a whole number of records of the given width.
 func (c *Client) call(width int, verb string, arguments ...[]byte) ([][]byte, error) {
@@ -225,7 +230,7 @@ func (c *Client) Receive(mailbox string) ([]byte, bool, error) {
 
 // ReceiveWait is Receive, but waits this long for a message. It reads nothing meanwhile, so a message that arrives costs no
 // conflict. A wait that runs out has read that the mailbox is empty. Waiting uses up the attempt's time limit, and holds up
-// this Client's other calls.
+// this Client's other calls. Close gives it up.
 func (c *Client) ReceiveWait(mailbox string, patience time.Duration) (message []byte, found bool, err error) {
 	return c.optional("receive_wait", []byte(mailbox), decimal(patience.Milliseconds()))
 }

@@ -20,7 +20,7 @@ func (c *Client) Queue(ctx context.Context, spec *api.RunSpec) (result *api.RunR
 	if err := c.prepare(ctx, spec); err != nil {
 		return nil, err
 	}
-	r := &retrier{client: c}
+	r := c.starting(spec.Id)
 	err = r.do(ctx, func(s service) error {
 		result, err = s.QueueRun(ctx, spec)
 		return err
@@ -121,17 +121,18 @@ func (c *Campaign) StartFile(
 		Parallel:  options.Parallel,
 	}
 	var result *api.StartCampaignResult
-	r := &retrier{client: c.client}
+	key := c.key(fmt.Sprintf("start %x", sha256.Sum256(request.LinesGzip)))
+	r := c.client.starting(key)
 	err = r.do(ctx, func(s service) (err error) {
 		result, err = s.StartCampaign(ctx, request)
 		return err
 	})
-	return result, c.outcome(r, fmt.Sprintf("start %x", sha256.Sum256(request.LinesGzip)), err)
+	return result, r.outcomeOf(key, UnknownOutcomeError{Campaign: c.Name}, err)
 }
 
-// outcome is the error to report for a call that queues runs.
-func (c *Campaign) outcome(r *retrier, call string, err error) error {
-	return r.outcomeOf(call+"\n"+c.Tenant+"/"+c.Name, UnknownOutcomeError{Campaign: c.Name}, err) // no run's id has a line feed
+// key names, among the unknown outcomes, a call that queues runs.
+func (c *Campaign) key(call string) string {
+	return call + "\n" + c.Tenant + "/" + c.Name // no run's id has a line feed
 }
 
 // Status counts the campaign's runs. The error is ErrNotFound if there is no such campaign.
@@ -170,9 +171,9 @@ func (c *Campaign) Cancel(ctx context.Context) (*api.Campaign, error) {
 
 // Retry queues each run that failed or was killed again. Its id is the first one, with ".retry" and a count.
 func (c *Campaign) Retry(ctx context.Context) (*api.Campaign, error) {
-	r := &retrier{client: c.client}
+	r := c.client.starting(c.key("retry"))
 	status, err := tryFenced(ctx, r, service.ControlCampaign, c.request(api.ControlCampaignRequest_ACTION_RETRY))
-	return status, c.outcome(r, "retry", err)
+	return status, r.outcomeOf(c.key("retry"), UnknownOutcomeError{Campaign: c.Name}, err)
 }
 
 // Remove forgets a campaign that is done, and returns its last status. Its runs keep their receipts.

@@ -38,8 +38,8 @@ type Options struct {
 	// QueueIfBusy has a run that the workers have no room for stored in the durable queue, instead of being refused.
 	// Nil means yes, unless NoRetryOnRefusal is set.
 	QueueIfBusy *bool
-	// UnknownOutcomesDir, if set, is where the client notes each unknown outcome. Other clients with the same folder, as
-	// in a later process, then take no refusal of that id as final.
+	// UnknownOutcomesDir, if set, is where the client notes each request until its outcome is known. Other clients with
+	// the same folder, as in a later process, then take no refusal of that id as final.
 	UnknownOutcomesDir string
 }
 

@@ -13,7 +13,7 @@ func (c *Client) Diff(ctx context.Context, request *api.DiffRequest, visit func(
 	if request.Whole {
 		visit = joined.add
 	}
-	r, visited := &retrier{client: c}, 0
+	r, visited := &retrier{client: c, fromNothing: true}, 0
 	err := r.do(ctx, func(s service) error {
 		received := 0
 		return receive(ctx, r, s, service.Diff, request, func(diff *api.FileDiff) error {

@@ -31,6 +31,8 @@ type ExportReport struct {
 	Version uint64 `json:"version"`
 	Files   int    `json:"files"`
 	Bytes   uint64 `json:"bytes"`
+	// Skipped lists, quoted as by api.QuotePath, the files that git could take for its own, such as those under .GIT.
+	Skipped []string `json:"skipped,omitempty"`
 }
 
 // ExportDir writes one snapshot's files into a folder, which it creates if need be. It replaces files of the
@@ -100,6 +102,9 @@ func (e *exporter) receive(file *api.File) error {
 	}
 	// Git would obey such a file, and run its commands. Some file systems ignore case.
 	if e.skipping = gitignore.InGitDir(strings.ToLower(name)); e.skipping {
+		if !e.written[name] {
+			e.written[name], e.report.Skipped = true, append(e.report.Skipped, file.Entry.Path)
+		}
 		return nil
 	}
 	if _, err := e.checkDir(path.Dir(name)); err != nil {

@@ -193,13 +193,20 @@ func (g *gateway) awaitService(ctx context.Context) bool {
 }
 
 // serves reports whether the gateway answers a call that needs the leader.
-func (g *gateway) serves(ctx context.Context) bool {
+func (g *gateway) serves(ctx context.Context) bool { return !errors.Is(g.probe(ctx), ErrUnavailable) }
+
+func (g *gateway) probe(ctx context.Context) error {
 	_, err := g.probes.GetHead(ctx, &api.Empty{})
-	if ctx.Err() != nil || errors.Is(translate(err), ErrUnavailable) {
-		return false
+	if err = translate(err); ctx.Err() != nil || errors.Is(err, ErrUnavailable) {
+		return ErrUnavailable
 	}
 	g.servedAt.Store(time.Now().UnixNano())
-	return true
+	return err
+}
+
+// servedSince reports whether the gateway answered a probe a while into a call.
+func (g *gateway) servedSince(started time.Time) bool {
+	return g.servedAt.Load() > started.Add(time.Second).UnixNano()
 }
 
 // leaveFor fails the calls that wait on the gateway. They are then sent to another.

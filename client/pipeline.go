@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ type Pipeline struct {
 type pipelined struct {
 	request api.RunRequest
 	retrier retrier
+	sent    time.Time // the latest try
 	done    func(*api.RunResult, error)
 }
 
@@ -38,6 +40,8 @@ type lane struct {
 	pending map[uint64]*pipelined // nil while there is no stream
 	unsent  []*api.RunRequest
 	wake    chan struct{}
+	// denial is why the gateway refuses the token, if it did when it was last asked for a stream.
+	denial atomic.Pointer[error]
 }
 
 // NewPipeline returns once a gateway answers. The pipeline works until ctx ends or it is closed.
@@ -52,7 +56,7 @@ func (c *Client) NewPipeline(ctx context.Context) (*Pipeline, error) {
 		p.lanes = append(p.lanes, l)
 		p.group.Go(func() {
 			for again := true; again; again = sleep.For(p.ctx, 200*time.Millisecond) {
-				if gateway.serves(p.ctx) {
+				if p.admits(l) {
 					p.carry(l)
 				}
 			}
@@ -94,8 +98,15 @@ func (p *Pipeline) dispatch(run *pipelined) {
 	run.request.Resent = run.retrier.uncertain
 	first := run.request.Tag + uint64(run.retrier.failures)
 	count, now := uint64(len(p.lanes)), time.Now()
+	run.sent = now
 	for i := range 2 * count {
 		if l := p.lanes[(first+i)%count]; (i >= count || !l.gateway.health.CoolingDown(now)) && l.add(run) {
+			return
+		}
+	}
+	for _, l := range p.lanes {
+		if denial := l.denial.Load(); denial != nil {
+			p.failed(run, *denial)
 			return
 		}
 	}
@@ -103,12 +114,26 @@ func (p *Pipeline) dispatch(run *pipelined) {
 }
 
 func (p *Pipeline) failed(run *pipelined, err error) {
+	if time.Since(run.sent) > servedAfter {
+		run.retrier.failures = 0
+	}
 	delay, again := run.retrier.next(err)
 	if again && p.ctx.Err() == nil {
 		time.AfterFunc(delay, func() { p.dispatch(run) })
 		return
 	}
 	run.done(nil, run.retrier.outcome(run.request.Spec.Id, err))
+}
+
+// admits reports whether a lane's gateway serves, and takes the token.
+func (p *Pipeline) admits(l *lane) bool {
+	err := l.gateway.probe(p.ctx)
+	if errors.Is(err, ErrDenied) {
+		l.denial.Store(&err)
+		return false
+	}
+	l.denial.Store(nil)
+	return !errors.Is(err, ErrUnavailable)
 }
 
 // carry serves a lane until its stream breaks.
@@ -145,7 +170,9 @@ func (p *Pipeline) carry(l *lane) {
 	cause := &answerError{ErrUnavailable, "the stream to a gateway broke: " + cmp.Or(p.ctx.Err(), err).Error()}
 	for _, run := range l.replace(nil) {
 		l.gateway.end(cause)
-		run.retrier.failures = 0
+		if l.gateway.servedSince(run.sent) {
+			run.retrier.failures = 0
+		}
 		p.failed(run, cause)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -39,8 +40,15 @@ type retrier struct {
 	foundGateway bool
 	// The gateway executes the request itself, so leaving it on a suspicion would lose the work.
 	ownRun bool
-	// brokenAt has the times at which tries of such a request broke off while they were being served.
+	// Each try must receive again all that the last one did.
+	fromNothing bool
+	// brokenAt has the times at which tries of either kind broke off while they were being served.
 	brokenAt []time.Time
+	// streamed is the request of the latest stream, and furthest is the most bytes that any try of it has received.
+	streamed []byte
+	furthest int
+	// note is the file that says that the request is under way, if there is one.
+	note string
 }
 
 // next returns how long to wait after a failure, or false to give up.
@@ -111,9 +119,11 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 			c.gateways[current].health.Failed(time.Now())
 			c.current.CompareAndSwap(current, (current+1)%int64(len(c.gateways)))
 		}
-		// A probe that the gateway answered a while into the call shows that it was being served.
-		if time.Since(started) > servedAfter || c.gateways[current].servedAt.Load() > started.Add(time.Second).UnixNano() {
-			if r.failures = 0; r.ownRun && errors.Is(err, ErrUnavailable) {
+		// A probe that the gateway answered a while into a call that broke off shows that it was being served. Probes need
+		// only the leader, so they say nothing of a call that the gateway itself gave up on.
+		_, reported := errors.AsType[*answerError](err)
+		if time.Since(started) > servedAfter || !reported && c.gateways[current].servedSince(started) {
+			if r.failures = 0; (r.ownRun || r.fromNothing) && errors.Is(err, ErrUnavailable) {
 				r.brokenAt = append(r.brokenAt, time.Now())
 			}
 		}
@@ -205,11 +215,20 @@ func tryFenced[Request, Response any](ctx context.Context, r *retrier,
 	return response, err
 }
 
-// receive opens a stream and hands each message to visit. A message counts as progress.
+// message is any of package api's.
+type message interface {
+	MarshalVT() ([]byte, error)
+	SizeVT() int
+}
+
+// receive opens a stream and hands each message to visit. Getting further than before counts as progress.
 func receive[Request, Response any](ctx context.Context, r *retrier, s service,
 	method func(service, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
 	request *Request, visit func(*Response) error,
 ) error {
+	if encoded, _ := any(request).(message).MarshalVT(); !bytes.Equal(encoded, r.streamed) { // the call meets any error
+		r.streamed, r.furthest = encoded, 0
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	stream, err := method(s, ctx, request)
 	if err != nil {
@@ -218,12 +237,18 @@ func receive[Request, Response any](ctx context.Context, r *retrier, s service,
 	}
 	defer stream.Close()
 	defer cancel()
+	received := 0
 	for stream.Receive() {
-		r.failures = 0
+		if received += 1 + any(stream.Msg()).(message).SizeVT(); received > r.furthest {
+			r.failures, r.furthest = 0, received
+		}
 		r.client.answered.Store(true)
 		if err := visit(stream.Msg()); err != nil {
 			return visitError{err}
 		}
+	}
+	if received > 0 && !r.fromNothing && !connect.IsWireError(stream.Err()) { // it broke off while there was no news
+		r.failures = 0
 	}
 	return stream.Err()
 }

@@ -24,7 +24,7 @@ func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.
 	if err := c.prepare(ctx, request.Spec); err != nil {
 		return nil, err
 	}
-	r := &retrier{client: c}
+	r := c.starting(request.Spec.Id)
 	err = r.do(ctx, func(s service) error {
 		request.Resent = r.uncertain
 		result, err = s.Run(ctx, request)
@@ -38,7 +38,7 @@ func (c *Client) RunAttached(ctx context.Context, spec *api.RunSpec, visit func(
 	if err := c.prepare(ctx, spec); err != nil {
 		return nil, err
 	}
-	r, events := &retrier{client: c}, &eventReader{visit: visit}
+	r, events := c.starting(spec.Id), &eventReader{visit: visit}
 	err := r.do(ctx, func(s service) error {
 		return receive(ctx, r, s, service.RunAttached, &api.RunRequest{Spec: spec, Resent: r.uncertain}, events.read)
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,37 +20,55 @@ import (
 // unsettled is the set of things whose outcome is unknown.
 type unsettled struct {
 	keys sync.Map
-	// With a folder, each key is also an empty file there.
+	// With a folder, each request is also an empty file there, from before it is sent until it is known to have ended.
+	// So a process that dies leaves one behind.
 	folder, cluster string
 }
 
-func (u *unsettled) file(key string) string {
+// prefix is how the names of a key's files start.
+func (u *unsettled) prefix(key string) string {
 	name := sha256.Sum256([]byte(u.cluster + "." + key))
-	return filepath.Join(u.folder, hex.EncodeToString(name[:16]))
+	return hex.EncodeToString(name[:16])
 }
 
-func (u *unsettled) add(key string) error {
-	if u.keys.Store(key, nil); u.folder == "" {
-		return nil
+// note makes a request's file, and returns its path.
+func (u *unsettled) note(key string) (string, error) {
+	if u.folder == "" {
+		return "", nil
 	}
 	if err := os.MkdirAll(u.folder, 0o700); err != nil {
-		return err
+		return "", err
 	}
-	return os.WriteFile(u.file(key), nil, 0o600)
+	file, err := os.CreateTemp(u.folder, u.prefix(key)+".")
+	if err != nil {
+		return "", err
+	}
+	return file.Name(), file.Close()
+}
+
+func (u *unsettled) files(key string) (names []string) {
+	if u.folder != "" {
+		names, _ = fs.Glob(os.DirFS(u.folder), u.prefix(key)+"*") // the pattern is valid
+	}
+	return names
 }
 
 func (u *unsettled) has(key string) bool {
-	if _, found := u.keys.Load(key); found || u.folder == "" {
-		return found
-	}
-	_, err := os.Stat(u.file(key))
-	return err == nil
+	_, found := u.keys.Load(key)
+	return found || len(u.files(key)) > 0
 }
 
 func (u *unsettled) remove(key string) {
-	if u.keys.Delete(key); u.folder != "" {
-		_ = os.Remove(u.file(key)) // there is seldom one, and one that stays makes no answer untrue
+	u.keys.Delete(key)
+	for _, name := range u.files(key) {
+		_ = os.Remove(filepath.Join(u.folder, name)) // one that stays makes no answer untrue
 	}
+}
+
+// starting returns the retrier of a call that starts runs, which must end with outcomeOf for the same key.
+func (c *Client) starting(key string) *retrier {
+	note, _ := c.unsettled.note(key) // outcomeOf tries again if it matters
+	return &retrier{client: c, note: note}
 }
 
 // outcome is the error to report for a call about a run.
@@ -60,12 +79,18 @@ func (r *retrier) outcome(id string, err error) error {
 // outcomeOf is the error to report for a call that starts runs. Calls that start the same ones have the same key.
 func (r *retrier) outcomeOf(key string, subject UnknownOutcomeError, err error) error {
 	unsettled := &r.client.unsettled
+	if r.note != "" && !r.uncertain {
+		_ = os.Remove(r.note) // one that stays makes no answer untrue
+	}
 	switch {
 	case err == nil:
 		unsettled.remove(key)
 		return nil
 	case r.uncertain:
-		if failure := unsettled.add(key); failure != nil {
+		if unsettled.keys.Store(key, nil); r.note != "" {
+			break
+		}
+		if _, failure := unsettled.note(key); failure != nil {
 			err = fmt.Errorf("%w. This could not be saved, so take no later refusal as final: %s", err, failure.Error())
 		}
 	case (isRefusal(err) || errors.Is(err, ErrUnavailable)) && unsettled.has(key):

@@ -76,7 +76,7 @@ func (c *Client) Walk(ctx context.Context, request *api.ExportRequest, visit fun
 
 // export hands over a snapshot's pieces. After a failure it starts again, at the same version.
 func (c *Client) export(ctx context.Context, request *api.ExportRequest, visit func(*api.File) error) (uint64, error) {
-	r, request := &retrier{client: c}, request.CloneVT()
+	r, request := &retrier{client: c, fromNothing: true}, request.CloneVT()
 	err := r.do(ctx, func(s service) error {
 		started := false
 		return receive(ctx, r, s, service.Export, request, func(batch *api.FileBatch) error {

@@ -9,7 +9,7 @@ hooks='{"hooks": {"PostToolBatch": [{"hooks": [{"type": "command", "command": "b
 claude() {
 	/usr/local/lib/coding-agents/bin/claude --print --settings "$hooks" --allowedTools Grep,Glob --dangerously-skip-permissions "$@"
 }
-start() { claude -- "$1"; }
+start() { { printf '%s\n' "$1"; cat; } | claude; } # news can be too long for an argument
 resume() { printf '%s\n' "$1" | claude --continue; }
 
 # A check ends the sandbox, so the conversation is kept where a repair finds it: new files under .git never land.
@@ -18,7 +18,9 @@ preface='Other agents have committed these changes. Check that your work still h
 '
 news=$(branchyard refresh)
 if [ -z "$BRANCHYARD_STALE" ]; then
-	start "$1"
+	start "$1${news:+
+
+$preface$news}" # there is news if it starts from a stale snapshot
 elif [ -f $saved ]; then
 	tar -xf $saved -C ~
 	resume "$preface$news"

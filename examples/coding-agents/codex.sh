@@ -22,8 +22,10 @@ codex() {
 	/usr/local/lib/coding-agents/bin/codex exec --skip-git-repo-check --dangerously-bypass-approvals-and-sandbox \
 		--dangerously-bypass-hook-trust "$@"
 }
-start() { codex -- "$1"; }
-resume() { printf '%s\n' "$1" | codex resume --last -; }
+# Codex refuses a prompt that is not UTF-8, and news can be too long for an argument.
+as_text() { node -e 'process.stdin.setEncoding("utf8").pipe(process.stdout)'; }
+start() { { printf '%s\n' "$1"; cat; } | as_text | codex -; }
+resume() { printf '%s\n' "$1" | as_text | codex resume --last -; }
 
 # A check ends the sandbox, so the conversation is kept where a repair finds it: new files under .git never land.
 saved=/workspace/.git/conversation.tar
@@ -31,7 +33,9 @@ preface='Other agents have committed these changes. Check that your work still h
 '
 news=$(branchyard refresh)
 if [ -z "$BRANCHYARD_STALE" ]; then
-	start "$1"
+	start "$1${news:+
+
+$preface$news}" # there is news if it starts from a stale snapshot
 elif [ -f $saved ]; then
 	tar -xf $saved -C ~
 	resume "$preface$news"

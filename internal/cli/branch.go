@@ -74,7 +74,7 @@ branch could not run it to its end.`,
 		signal.Ignore(syscall.SIGPIPE)
 		ctx, stop := signal.NotifyContext(c.Context(), syscall.SIGHUP)
 		defer stop()
-		code, err := branchOf(c).Exec(ctx, c.Operands[1:], input, c.OutOrStdout(), c.ErrOrStderr())
+		code, err := branchOf(c).Exec(ctx, c.Operands[1:], input, interruptible{ctx, c.OutOrStdout()}, interruptible{ctx, c.ErrOrStderr()})
 		if err != nil || code == 0 {
 			return err
 		}

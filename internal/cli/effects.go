@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -187,6 +189,7 @@ func receiveMessage(command *cobra.Command, from target, args []string) error {
 	if patience < 0 {
 		return UsageError("--wait cannot be negative")
 	}
+	signal.Ignore(syscall.SIGPIPE) // it must live to say where a message is that it could not print
 	message, found, err := from.ReceiveWait(args[0], patience)
 	if err != nil {
 		return err

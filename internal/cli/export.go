@@ -46,6 +46,9 @@ top of the version that it saw.`,
 				return err
 			}
 			return Report(c.Command, result, func(out io.Writer) {
+				for _, path := range result.Skipped {
+					fmt.Fprintf(out, "skipped %s: git could take it for a file of its own\n", Inert(path))
+				}
 				fmt.Fprintf(out, "exported %s (%s) of version %d\n", Count(result.Files, "file"), Count(result.Bytes, "byte"), result.Version)
 			})
 		}),

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -207,7 +211,7 @@ func (s *submission) submit(c Call) error {
 	case s.detach:
 		result, err = c.Cluster.Start(c.Context(), s.spec)
 	default:
-		result, err = c.Cluster.RunAttached(c.Context(), s.spec, outputPrinter(c.Command, WantsJSON(c.Command)))
+		result, err = runAttached(c, s.spec)
 	}
 	switch {
 	case err != nil && c.Context().Err() != nil && !s.detach:
@@ -220,6 +224,21 @@ func (s *submission) submit(c Call) error {
 		return Report(c.Command, map[string]any{"id": s.spec.Id}, func(out io.Writer) { Row(out, s.spec.Id) })
 	}
 	return conclude(c, result.Receipt)
+}
+
+// interruptLag is how long an interrupt may take to be noticed here, after it has ended the reader of the output.
+const interruptLag = time.Second
+
+// runAttached passes on a run's output. If the reader goes, the command ends as SIGPIPE would end it, and the run goes on.
+// But Ctrl-C ends every command of a pipeline, and then the run must still be killed.
+func runAttached(c Call, spec *api.RunSpec) (*api.RunResult, error) {
+	signal.Ignore(syscall.SIGPIPE)
+	show := outputPrinter(c.Command, WantsJSON(c.Command))
+	return c.Cluster.RunAttached(c.Context(), spec, func(frame *api.OutputFrame) {
+		if err := show(frame); errors.Is(err, syscall.EPIPE) && sleep.For(c.Context(), interruptLag) { // the output is kept
+			os.Exit(128 + int(syscall.SIGPIPE))
+		}
+	})
 }
 
 func killInterrupted(c Call, id string) error {
@@ -247,17 +266,19 @@ func reportUnfinished(c Call, id string, err error) error {
 }
 
 // outputPrinter passes on a run's output, and marks where each later attempt begins.
-func outputPrinter(command *cobra.Command, allToStderr bool) func(*api.OutputFrame) {
+func outputPrinter(command *cobra.Command, allToStderr bool) func(*api.OutputFrame) error {
 	attempt := uint32(1)
-	return func(frame *api.OutputFrame) {
+	stdout, stderr := interruptible{command.Context(), command.OutOrStdout()}, interruptible{command.Context(), command.ErrOrStderr()}
+	return func(frame *api.OutputFrame) error {
 		if frame.Attempt > attempt {
 			attempt = frame.Attempt
-			fmt.Fprintf(command.ErrOrStderr(), "branchyard: attempt %d\n", attempt)
+			fmt.Fprintf(stderr, "branchyard: attempt %d\n", attempt)
 		}
-		out := command.OutOrStdout()
+		out := stdout
 		if frame.Stderr || allToStderr {
-			out = command.ErrOrStderr()
+			out = stderr
 		}
-		_, _ = out.Write(frame.Data) // the run goes on if nobody listens, and its output is kept
+		_, err := out.Write(frame.Data)
+		return err
 	}
 }

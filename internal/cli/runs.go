@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -48,17 +50,20 @@ func newLogs() *cobra.Command {
 		Example: "  branchyard logs fix-parser -f",
 		Args:    cobra.ExactArgs(1),
 		RunE: Connected(func(c Call) error {
-			visit := outputPrinter(c.Command, false)
-			var printErr error
+			show := outputPrinter(c.Command, false)
 			if WantsJSON(c.Command) {
-				visit = func(frame *api.OutputFrame) {
-					printErr = PrintJSON(c.Command, withContent(map[string]any{"attempt": frame.Attempt, "stderr": frame.Stderr}, "data", frame.Data))
+				show = func(frame *api.OutputFrame) error {
+					return PrintJSON(c.Command, withContent(map[string]any{"attempt": frame.Attempt, "stderr": frame.Stderr}, "data", frame.Data))
 				}
 			}
-			if _, err := c.Cluster.Logs(c.Context(), c.Operands[0], follow, visit); err != nil {
-				return err
-			}
-			return printErr
+			ctx, fail := context.WithCancelCause(c.Context())
+			defer fail(nil)
+			_, err := c.Cluster.Logs(ctx, c.Operands[0], follow, func(frame *api.OutputFrame) {
+				if err := show(frame); err != nil {
+					fail(err)
+				}
+			})
+			return cmp.Or(context.Cause(ctx), err)
 		}),
 	}
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the run ends")

@@ -20,6 +20,8 @@ const (
 	restartedFrame = 1 << 31
 	// framesPerWorker is more than fit in a run's output.
 	framesPerWorker = 1 << 20
+	// eventBytes is the size at which an event takes no more frames.
+	eventBytes = 1 << 20
 )
 
 // firstFrame is the position of a run's first frame. A restart loses the earlier ones, of which a client may have seen any number.
@@ -165,9 +167,18 @@ func (o *outputStream) send(frames []*api.OutputFrame) error {
 	if _, err := o.gateway.identify(o.caller.token, nil); err != nil {
 		return err
 	}
-	event := &api.RunEvent{FirstFrame: o.next, Output: frames}
-	o.next += uint32(len(frames))
-	return o.stream.Send(event)
+	for len(frames) > 0 {
+		count := 0
+		for size := 0; count < len(frames) && size < eventBytes; count++ {
+			size += len(frames[count].Data)
+		}
+		event := &api.RunEvent{FirstFrame: o.next, Output: frames[:count]}
+		o.next, frames = o.next+uint32(count), frames[count:]
+		if err := o.stream.Send(event); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // finish sends the frames of result's whole output that are still missing, and then the result.

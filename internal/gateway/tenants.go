@@ -48,6 +48,7 @@ func publicTenant(tenant *api.Tenant) *api.Tenant {
 	for i, secret := range tenant.Secrets {
 		tenant.Secrets[i], _, _ = strings.Cut(secret, "=")
 	}
+	access.QuoteSettings(tenant)
 	return tenant
 }
 
@@ -55,6 +56,7 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 	if !tenantName().MatchString(request.Tenant.GetName()) {
 		return nil, invalid("%q is not a tenant's name: use up to 128 letters, digits, dots, dashes, underscores and @", request.Tenant.GetName())
 	}
+	access.UnquoteSettings(request.Tenant)
 	given := request.Tenant.ProtoReflect()
 	var fields []protoreflect.FieldDescriptor
 	for _, name := range request.Fields {

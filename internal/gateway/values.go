@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -18,6 +19,11 @@ const messagesPerRead = 24
 
 // keyView checks a request for a key, and bounds its reads. Keys have the same text form as paths.
 func (g *gateway) keyView(ctx context.Context, request *api.KeyRequest) (view, string, error) {
+	return g.nameView(ctx, request, func(key string) string { return key })
+}
+
+// nameView is keyView for a name of which only a part counts towards the limit.
+func (g *gateway) nameView(ctx context.Context, request *api.KeyRequest, counted func(string) string) (view, string, error) {
 	key, err := api.UnquotePath(request.Key)
 	if err != nil {
 		return view{}, "", invalid("%v", err)
@@ -26,7 +32,7 @@ func (g *gateway) keyView(ctx context.Context, request *api.KeyRequest) (view, s
 	if err == nil && request.At != nil && v.caller.operator {
 		g.pin(v.caller, v.Version, pinLingers)() // a backup's next page
 	}
-	return v, key, cmp.Or(err, limits.Check("a key's length", int64(len(strings.TrimPrefix(key, api.FullMailbox))), limits.KeyLength))
+	return v, key, cmp.Or(err, limits.Check("a key's length", int64(len(counted(strings.TrimPrefix(key, api.FullMailbox)))), limits.KeyLength))
 }
 
 func (g *gateway) GetCounter(ctx context.Context, request *api.KeyRequest) (*api.Counter, error) {
@@ -121,7 +127,7 @@ func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.K
 }
 
 func (g *gateway) ListMessages(ctx context.Context, request *api.KeyRequest) (*api.MessageList, error) {
-	v, name, err := g.keyView(ctx, request)
+	v, name, err := g.nameView(ctx, request, access.WithoutOwner)
 	if err != nil {
 		return nil, err
 	}

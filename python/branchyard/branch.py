@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import errno
+import gc
+import io
 import os
 import socket
 import stat
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple, Union
@@ -83,7 +86,17 @@ class _Connection:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(address)
             self.stream = connection.makefile("rwb")  # it keeps the connection open
-        self.lock, self.interrupted = threading.Lock(), False
+        self.socket, self.lock, self.interrupted = connection, threading.Lock(), False
+
+    def close(self) -> None:
+        """Hang up, even if a thread waits on the connection or a forked process has a copy of it."""
+        if self.socket.fileno() < 0:
+            return
+        self.socket.shutdown(socket.SHUT_RDWR)
+        try:
+            self.stream.close()
+        except BrokenPipeError:  # part of a request was left
+            pass
 
 
 class Branch:
@@ -103,7 +116,7 @@ class Branch:
 
     def close(self) -> None:
         """Close the connection. The branch keeps its changes."""
-        self._connection().stream.close()
+        self._connection().close()
 
     def __enter__(self) -> Branch:
         return self
@@ -240,6 +253,7 @@ class Branch:
 
     def submit_or_refresh(self) -> Refreshed:
         """Declare the work done. If the commit is turned back, this is a refresh; otherwise the program is stopped."""
+        _flush_files()
         return self._refreshed("submit_or_refresh")
 
     def snapshot(self, keep: Iterable[Path] = ()) -> str:
@@ -266,10 +280,12 @@ class Branch:
         If the run has ended, the program is stopped or this returns nothing. Otherwise the branch has moved to
         a newer version and lost its writes to the stale paths: read those again, redo them and submit again.
         """
+        _flush_files()
         return self._stale("submit")
 
     def submit_or_restart(self) -> bool:
         """Submit. After a conflict, return True with a fresh branch at a newer version."""
+        _flush_files()
         return bool(self._call("submit_or_restart"))
 
     def stale(self) -> list[Stale]:
@@ -300,17 +316,36 @@ class Branch:
             if connection.interrupted:
                 raise ConnectionResetError(errno.ECONNRESET, "an earlier call was interrupted, so connect again")
             connection.interrupted = True  # if this is left midway, the next reply would be to this call
-            connection.stream.writelines([b" ".join(b"%d" % len(field) for field in fields), b"\n", *fields])
-            connection.stream.flush()
-            header = connection.stream.readline()
-            lengths = [int(length) for length in header.split()]
-            reply = [connection.stream.read(length) for length in lengths]
+            try:
+                connection.stream.writelines([b" ".join(b"%d" % len(field) for field in fields), b"\n", *fields])
+                connection.stream.flush()
+                header = connection.stream.readline()
+                lengths = [int(length) for length in header.split()]
+                reply = [connection.stream.read(length) for length in lengths]
+            except BaseException:
+                connection.close()  # which tells the branch that nobody will hear the reply
+                raise
             connection.interrupted = False
         if not header.endswith(b"\n") or lengths != [len(field) for field in reply]:
             raise ConnectionResetError(errno.ECONNRESET, "the branch closed the connection")
         if reply[0] != b"ok":
             raise OSError(getattr(errno, _text(reply[0]), errno.EIO), _text(reply[1]))
         return reply[1:]
+
+
+def _flush_files() -> None:
+    """Write out what Python holds for standard output and for open files, as exiting does."""
+    for stream in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
+        if stream is not None and not getattr(stream, "closed", False):
+            stream.flush()
+    for file in gc.get_objects():
+        if issubclass(type(file), (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)):
+            try:
+                regular = stat.S_ISREG(os.fstat(file.fileno()).st_mode) and file.writable()  # a pipe might block
+            except (OSError, ValueError, AttributeError):  # it is closed, or no file is beneath it
+                continue
+            if regular:
+                file.flush()
 
 
 def _text(field: bytes) -> str:

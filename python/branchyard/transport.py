@@ -8,6 +8,7 @@ import hashlib
 import http.client
 import ipaddress
 import json
+import os
 import random
 import socket
 import ssl
@@ -27,6 +28,8 @@ SILENCE_SECONDS = 15
 # A gateway that keeps a call waiting is probed this often. It has as long again to answer before the others are asked,
 # and once more after one of them has answered.
 PROBE_SECONDS = 0.2
+# A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.
+SERVED_SECONDS = 20
 
 
 class Exchange:
@@ -36,6 +39,7 @@ class Exchange:
                  timeout: float | None) -> None:
         self.started, self.sent, self._timeout = time.monotonic(), False, timeout
         self.reply: Future[Any] = Future()
+        self.process = os.getpid()  # a forked one lacks the thread
         self._lock, self._left = threading.Lock(), False
         self._connection: socket.socket | None = None
         threading.Thread(target=self._run, args=(connect, headers, method, body), daemon=True).start()
@@ -127,7 +131,8 @@ class Transport:
                 return ClusterError("unavailable", f"one try got no answer and may yet take effect, then: {failure}")
             return failure
 
-        deadline, silence = time.monotonic() + self._patience, SILENCE_SECONDS
+        deadline, failing = time.monotonic() + self._patience, False
+        silence = SILENCE_SECONDS
         while True:
             current, delay = self._current, 0.1
             host, port, _ = self._gateways[current]
@@ -151,10 +156,14 @@ class Transport:
                     slow_tries.pop().leave()
                 if self._current == current:
                     self._current = (current + 1) % len(self._gateways)
-                slow = isinstance(error, TimeoutError) and not request.get("wait")
-                if (slow or request.get("wait")) and self._served_at[current] > exchange.started:  # it is just long
-                    silence *= 2 if slow else 1
+                # Probes need only the leader, so they excuse no failure that the gateway itself keeps reporting.
+                reported = isinstance(error, ClusterError) and time.monotonic() - exchange.started < SERVED_SECONDS
+                served = self._served_at[current] > exchange.started
+                if served and not (reported and failing):
                     deadline = time.monotonic() + self._patience
+                failing = reported or failing and not served
+                if served and isinstance(error, TimeoutError):  # it is just long
+                    silence *= 1 if request.get("wait") else 2
                     continue
             if time.monotonic() + delay > deadline:
                 raise final(failure)
@@ -212,6 +221,8 @@ class Transport:
         """Ask a gateway for something that needs the leader. Threads share a probe that is under way or recent."""
         with self._lock:
             last = self._probes.get(gateway)
+            if last and last.process != os.getpid():
+                last = None
             if last is None or last.reply.done() and time.monotonic() - last.started >= PROBE_SECONDS:
                 if last and last.served():
                     self._served_at[gateway] = last.started
@@ -239,7 +250,10 @@ def _read(response: http.client.HTTPResponse) -> Any:
     content = response.read()
     if response.headers.get_content_type() != "application/json":
         raise ClusterError("unavailable", f"it answered {response.status} {response.reason}, as no gateway does")
-    reply = json.loads(content)
+    try:
+        reply = json.loads(content)
+    except ValueError:  # with no length among the headers, http.client takes the end of the connection for the reply's
+        raise http.client.IncompleteRead(content) from None
     if response.status == 200:
         return reply
     if reply.get("code") in ("resource_exhausted", "unavailable") and "Retry-After" in response.headers:

@@ -36,6 +36,7 @@ func connect(ctx context.Context, cluster *client.Client, tenant string) (w *wor
 	w.rules.Tenant = &api.Tenant{Name: tenant}
 	for _, known := range tenants {
 		if known.Name == tenant {
+			access.UnquoteSettings(known)
 			w.rules.Tenant = known
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/delta"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -108,8 +109,12 @@ func checkMutation(serial uint64, m *pb.Mutation) error {
 	default:
 		return fmt.Errorf("a run cannot ask for %v", m.Op)
 	}
+	name := m.Key
+	if m.Op == pb.Mutation_SEND || m.Op == pb.Mutation_RECEIVE {
+		name = access.WithoutOwner(name)
+	}
 	return errors.Join(
-		limits.Check("the key's length", int64(len(m.Key)), limits.KeyLength),
+		limits.Check("the key's length", int64(len(name)), limits.KeyLength),
 		limits.Check("the value's size", int64(len(m.Value)), limits.ValueSize),
 	)
 }

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -39,7 +40,7 @@ func (b *Branch) openMailbox(name string, reading bool) (string, error) {
 	case reading && !readable:
 		return "", b.forbid("read the mailbox", name)
 	}
-	if err := checkKey(fullName); err != nil {
+	if err := checkKey(access.WithoutOwner(fullName)); err != nil {
 		return "", err
 	}
 	if first, _, _ := strings.Cut(name, "/"); len(fullName) > len(name) && b.data.noteOwn(first) && b.options.UsesMailbox != nil {

@@ -184,8 +184,8 @@ func (o *Output) encode(result []byte) []byte {
 	}
 	frames := slices.Concat(o.start.frames, o.end.frames)
 	for i, rest := range [...][]byte{[]byte(o.secrets.Mask(string(o.held[0]))), []byte(o.secrets.Mask(string(o.held[1]))), result} {
-		if len(rest) > 0 {
-			frames = append(frames, &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: rest})
+		for part := range slices.Chunk(rest, tailBytes) {
+			frames = append(frames, &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: part})
 		}
 	}
 	if len(frames) == 0 {
