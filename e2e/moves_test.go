@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -58,4 +59,25 @@ func TestASnapshotKeepsTheLinksThatLeadToWhatItKeeps(t *testing.T) {
 	if got := c.sh("cat out/state/turn", "--from", snapshot); got != "7\n" {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestABranchMovesWhileItsCommitWaitsForAReservation(t *testing.T) {
+	c := up(t, twoWorkers...)
+	c.put("held", "old\n")
+	c.sh("echo holding; sleep 600", "--detach", "--id", "holder", "--reserve", "held")
+	c.awaitOutput("holder", "holding")
+	b := c.open()
+	b.exec("echo new >> held; branchyard counter add landed 1; (while :; do git status; done) > /dev/null 2>&1 &")
+	committed := make(chan result)
+	go func() { committed <- c.try("branch", "commit", b.id) }()
+	eventually(t, "the commit waits", func() bool { return strings.Contains(c.ok("reservations"), b.id) })
+	from := c.workerOf(b.id)
+	c.signal(syscall.SIGTERM, from)
+	eventually(t, "the branch moves", func() bool { return c.workerOf(b.id).Name != from.Name })
+	c.ok("kill", "holder")
+	if got := <-committed; got.code != 0 {
+		t.Errorf("got %+v", got)
+	}
+	c.prints("old\nnew\n", "cat", "held")
+	c.prints("1\n", "counter", "get", "landed")
 }

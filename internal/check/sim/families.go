@@ -127,7 +127,7 @@ func (m runMachine) runMember(ctx context.Context, command *lifecycle.Command) (
 	witness, err := command.Socket.(interface{ ScratchPiece(int64) ([]byte, error) }).ScratchPiece(0)
 	if command.Open != nil && command.Open.Arriving() {
 		if err != nil || s.Chance(0.1) || command.Open.TakeOver() == nil { // a sandbox may fail to start
-			return lifecycle.Exit{Code: 1}, nil
+			return lifecycle.Exit{Code: 1}, err
 		}
 		command.Open.Furnished(nil)
 	}

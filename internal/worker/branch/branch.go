@@ -89,10 +89,12 @@ type Branch struct {
 	rules   access.Rules
 	started int64 // the modification time of directories, until the branch changes them
 
-	mu      sync.Locker
-	failure error
-	sealed  *Effects
-	verdict sync.Locker // see AwaitVerdict
+	mu           sync.Locker
+	failure      error
+	sealed       *Effects
+	moving       atomic.Bool // see SetMoving
+	verdict      sync.Locker // see AwaitVerdict
+	releaseCalls func()      // of the last AwaitVerdict
 	// repository supplies the files under GitDir. It may be nil.
 	repository Repository
 	// lostWrite is set once the seal has refused a write whose program cannot be told.
@@ -214,6 +216,7 @@ func call[T any](b *Branch, program func() string, verb, name string, body func(
 	defer b.leave()
 	if err = b.enter(program); err == nil {
 		counted := len(b.options.Counted)
+		b.interruptible = true
 		result, err = body()
 		if total := len(b.options.Counted); total > counted && total > b.options.MaxReads {
 			result, err = *new(T), b.passQuota(name)

@@ -150,10 +150,11 @@ func (b *Branch) hold(footprint *pb.Footprint) error {
 	if g.Reserving {
 		unsure = slices.DeleteFunc(unsure, g.holds)
 	}
-	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, unsure)
+	ctx := b.waitContext()
+	head, stale, err := g.Judge.Reserve(ctx, footprint, b.version, unsure)
 	if err == nil && len(stale) > 0 && g.Reserving && !g.Token {
 		// The snapshot may be about to advance, and a commit may have overridden a hold.
-		head, stale, err = g.Judge.Reserve(b.ctx, footprint, b.version, b.servedKeys())
+		head, stale, err = g.Judge.Reserve(ctx, footprint, b.version, b.servedKeys())
 	}
 	if errors.Is(err, ErrInterrupted) {
 		return err

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,18 @@ import (
 // ErrInterrupted is the error of a Judge that has given up waiting for a reservation. It fails only the call that waited,
 // so whoever made that call must have been killed.
 var ErrInterrupted = fmt.Errorf("the branch is moving to another worker: %w", syscall.ECANCELED)
+
+type interruptibleKey struct{}
+
+func (b *Branch) waitContext() context.Context {
+	return context.WithValue(b.ctx, interruptibleKey{}, b.interruptible)
+}
+
+// MayInterrupt reports whether a call of Judge.Reserve with this context may return ErrInterrupted.
+func MayInterrupt(ctx context.Context) bool { return ctx.Value(interruptibleKey{}) == true }
+
+// SetMoving says whether Save is for a move. It then takes a sealed branch too, since only one of the two can land.
+func (b *Branch) SetMoving(moving bool) { b.moving.Store(moving) }
 
 // A TraitKeeper is a Mirror that knows more of the files than the branch does.
 type TraitKeeper interface {
@@ -58,4 +71,14 @@ func (b *Branch) Counted() []keys.Key {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.Sorted(maps.Keys(b.options.Counted))
+}
+
+// FailWaitingCalls ends the calls' wait for a verdict. Whoever made them must have been killed.
+func (b *Branch) FailWaitingCalls() {
+	b.mu.Lock()
+	release := b.releaseCalls
+	b.mu.Unlock()
+	if release != nil {
+		release()
+	}
 }

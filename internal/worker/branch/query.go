@@ -10,6 +10,8 @@ type caller struct {
 	program func() string // names whoever makes it
 	// mayUnlock is set in a query's first try.
 	mayUnlock bool
+	// interruptible is set in a call that can fail by itself, unlike a refresh.
+	interruptible bool
 }
 
 // query is call for a body that only reads, and so can be run twice. The branch serves others while it waits for a

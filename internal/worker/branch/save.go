@@ -2,6 +2,7 @@ package branch
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ const savedEntryBytes = 128
 func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedBranch, error) {
 	b.sync("")
 	defer b.leave()
-	if err := b.enter(nil); err != nil {
+	if err := b.enter(nil); err != nil && (!b.moving.Load() || !errors.Is(err, errSealed)) {
 		return nil, err
 	}
 	counted := b.countedReads()
@@ -95,6 +96,9 @@ func (b *Branch) recordDebts() error {
 
 // omittedScratch returns a test for the scratch files that lie under none of the keep paths, and for their directories.
 func (b *Branch) omittedScratch(keep []string) (func(*entry) bool, error) {
+	if slices.Contains(keep, "") { // so no .gitignore is read, which another run may have reserved
+		return func(*entry) bool { return false }, nil
+	}
 	scratch, ignored, err := b.findScratch()
 	if err != nil {
 		return nil, err

@@ -10,12 +10,13 @@ func (b *Branch) AwaitVerdict() (release func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.verdict = verdict
-	return sync.OnceFunc(func() {
+	b.releaseCalls = sync.OnceFunc(func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.verdict = nil
 		verdict.Unlock()
 	})
+	return b.releaseCalls
 }
 
 // lockForCall takes the lock, once no verdict is awaited.

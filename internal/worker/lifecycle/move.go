@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,8 +23,6 @@ const (
 	spareOrdinals = 1024
 	// After so many moves have failed with an archive, the next has a smaller one. The branch matters more.
 	triesPerArchive = 3
-	// reservePatience is how long a move lets a call wait for a reservation.
-	reservePatience, reservePoll = time.Second, 20 * time.Millisecond
 )
 
 var (
@@ -63,17 +60,23 @@ type Parcel struct {
 func (r *Run) moveMemory() memorypool.Share { return r.host.Memory.For("(moving)") }
 
 // Move offers the branch to another worker through send. If it returns nil the run has moved, and ends here. Otherwise
-// the caller resumes the sandbox. untold is a notice that the branch's caller has yet to hear. No commit may be under way.
+// the caller resumes the sandbox. untold is a notice that the branch's caller has yet to hear.
+// During a commit, it may be called only through WhileCommitWaits.
 func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, *Parcel) error) (err error) {
 	s := o.session
 	defer s.watch.pause()()
-	s.steering.Lock()
-	defer s.steering.Unlock()
-	if s.submitting.Load() { // a refresh has stopped the supervisor
-		return errSubmitting
-	} else if err := o.quieten(); err != nil {
+	if err := o.quieten(); err != nil {
 		return err
 	}
+	if !s.inSubmit {
+		s.steering.Lock()
+		defer s.steering.Unlock()
+		if s.submitting.Load() { // a refresh has stopped the supervisor
+			return errSubmitting
+		}
+	}
+	s.branch.SetMoving(true)
+	defer s.branch.SetMoving(false)
 	defer func() {
 		if err != nil {
 			s.Output.release()
@@ -98,43 +101,6 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, 
 		return nil
 	}
 	return cmp.Or(err, sending, errNotTaken)
-}
-
-// quieten pauses the sandbox. A call that waits for a reservation keeps the branch locked, so that is interrupted.
-// No process may see it fail, and go on.
-func (o *Open) quieten() error {
-	s := o.session
-	err := o.sandbox().Pause()
-	for waited := time.Duration(0); err == nil; waited += reservePoll {
-		err = s.machine.ScriptClock(s.ctx).Sleep(reservePoll)
-		interrupt := s.interruptReserve.Load()
-		if interrupt == nil {
-			break
-		}
-		if waited == reservePatience {
-			err = cmp.Or(err, o.sandbox().Kill())
-		}
-		if waited >= reservePatience && err == nil {
-			(*interrupt)(branch.ErrInterrupted)
-		}
-	}
-	return err
-}
-
-// waitToReserve is wait for a request that quieten may interrupt. The branch makes one at a time.
-func (s *session) waitToReserve(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	if !s.spec.Open {
-		return s.wait(ctx, request)
-	}
-	ctx, interrupt := context.WithCancelCause(ctx)
-	defer interrupt(nil)
-	s.interruptReserve.Store(&interrupt)
-	defer s.interruptReserve.Store(nil)
-	response, err := s.wait(ctx, request)
-	if err != nil && errors.Is(context.Cause(ctx), branch.ErrInterrupted) {
-		err = branch.ErrInterrupted
-	}
-	return response, err
 }
 
 // pack returns the paused branch, and the size of its state. That borrows memory until release is called.

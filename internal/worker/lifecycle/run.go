@@ -62,6 +62,9 @@ type Run struct {
 	archivesSent  atomic.Uint32               // by moves that failed, or are under way
 	arrival       arrival
 	carried       atomic.Pointer[carried]
+	// interruptSubmit is set while an open branch waits for the verdict on its commit.
+	interruptSubmit atomic.Pointer[context.CancelCauseFunc]
+	inSubmit        bool // it has been interrupted for a move
 
 	// Only whoever drives the run uses the rest.
 	footprint reservation.Footprint

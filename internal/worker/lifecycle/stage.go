@@ -61,7 +61,7 @@ func (r *Run) stageAndCall(ctx context.Context, uploads []storeclient.Upload, pr
 			return nil, err
 		}
 		staged()
-		response, err := r.call(ctx, request)
+		response, err := r.callMakingWay(ctx, request)
 		if err != nil || response.Status != pb.Response_STAGE_AGAIN {
 			return response, err
 		}

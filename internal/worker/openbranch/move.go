@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
@@ -14,6 +13,9 @@ import (
 
 // commandGrace is how long a move waits for running commands to end. The shortest notices of clouds are 30 s.
 const commandGrace = 5 * time.Second
+
+// commitGrace is how long it waits for a commit.
+const commitGrace = time.Second
 
 var errMoved = errors.New("the branch moved to another worker before the command ended, and its processes were lost")
 
@@ -26,7 +28,7 @@ type move struct {
 	err  error
 }
 
-// Move waits until no commit is under way, and offers the branch to another worker through send. It returns nil if the
+// Move waits until no commit is making progress, and offers the branch to another worker through send. It returns nil if the
 // run is no longer this worker's. After an error the branch goes on here. Calls must not overlap.
 func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 	b.mu.Lock()
@@ -34,7 +36,14 @@ func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 	asked := &move{send: send}
 	b.move = asked
 	b.notify()
-	b.await(context.Background(), func() bool { return asked.done })
+	for !asked.done && !b.ended {
+		soon, cancel := context.WithTimeout(context.Background(), commitGrace)
+		done := b.await(soon, func() bool { return asked.done })
+		cancel()
+		if l := b.link; !done && l != nil && b.pending != nil {
+			l.open.WhileCommitWaits(func() { b.update(func() { b.leave(l) }) })
+		}
+	}
 	return asked.err
 }
 
@@ -43,13 +52,14 @@ func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 // No call is answered once it saves them. A caller that heard that a command had ended would count on effects which the
 // saved branch may lack.
 func (b *Branch) leave(l *link) bool {
+	committing := b.pending
 	grace, cancel := context.WithTimeout(l.ctx, commandGrace)
 	defer cancel()
 	b.await(grace, func() bool { return len(b.ungraced()) == 0 })
 	for _, p := range b.ungraced() {
 		p.graced = true
 	}
-	if b.pending != nil || b.closed || b.extending {
+	if b.pending != committing || b.closed || b.extending {
 		return false
 	}
 	if l.ctx.Err() != nil {
@@ -79,8 +89,13 @@ func (b *Branch) ungraced() (running []*process) {
 
 func (b *Branch) saveCalls() *pb.SavedCalls {
 	calls := &pb.SavedCalls{
-		Commits: slices.Collect(maps.Keys(b.commits)), Extensions: maps.Clone(b.extensions),
-		Conflict: b.conflict, Unrepaired: b.unrepaired, Worked: b.worked, Untold: b.untold,
+		Extensions: maps.Clone(b.extensions),
+		Conflict:   b.conflict, Unrepaired: b.unrepaired, Worked: b.worked, Untold: b.untold,
+	}
+	for call, asked := range b.commits {
+		if asked.lost { // the caller of one that waits asks the next worker
+			calls.Commits = append(calls.Commits, call)
+		}
 	}
 	for call, c := range b.commands {
 		calls.Commands = append(calls.Commands, &pb.SavedCalls_Command{

@@ -36,9 +36,11 @@ const (
 	// Kill ends the command's process group.
 	Kill = "kill"
 	// Pause stops every process until Resume. It is answered like a command, which exits 0 if all of them are still.
-	Pause, Resume = "pause", "resume"
+	Pause = "pause"
 	// KillAll ends every process, and is answered likewise.
 	KillAll = "kill_all"
+	// Resume ends a pause.
+	Resume = "resume"
 	// Exited is the supervisor's one frame. It is followed by the exit code.
 	Exited = "exited"
 )
