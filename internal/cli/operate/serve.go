@@ -70,9 +70,10 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			if data, err = filepath.Abs(data); err != nil {
 				return err
 			}
-			if settings.Role == identity.Sequencer {
+			switch settings.Role {
+			case identity.Sequencer:
 				goruntime.CollectLess()
-			} else if settings.Role == identity.Worker {
+			case identity.Worker:
 				worker.FitHeap(cgroup.MemoryLimit())
 			}
 			// Inline scripts burn CPU on the worker's own processors, and commits count on a spare one.

@@ -3,7 +3,10 @@ package upgrade
 import "github.com/branchyard/branchyard/internal/workspace/pb"
 
 // Releases are numbered by what follows "0.". Nodes of This one serve beside those of the Last, and of no other.
-const This, Last = 5, 4
+const (
+	This = 5
+	Last = 4
+)
 
 // ReleaseOf returns the release with which a node registered. All before the last count as one.
 func ReleaseOf(node *pb.Node) uint32 {

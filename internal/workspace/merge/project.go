@@ -70,10 +70,13 @@ func (c ProjectEdit) Unlocked(commit []ProjectEdit) bool {
 	if role.Lockfile {
 		return false
 	}
-	locked, released := map[string]bool{}, map[string]bool{}
+	locked, released, defined := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, lock := range commit {
 		if RoleOf(lock.Path, lock.Rule) == (Role{role.Ecosystem, true}) && access.Within(c.Path, keys.Parent(lock.Path)) {
 			for _, s := range lock.Edit.GetSplices() {
+				for _, name := range s.Writes {
+					defined[name] = true
+				}
 				for _, name := range s.Reads {
 					locked[name] = true
 					if kept, isCut := strings.CutPrefix(name, pathsTo("")); isCut {
@@ -82,6 +85,10 @@ func (c ProjectEdit) Unlocked(commit []ProjectEdit) bool {
 				}
 			}
 		}
+	}
+	// A lockfile lists only the entries of a catalog that are used, and only a change of that list clashes with a new user.
+	if c.Rule.Format == "pnpm-workspace.yaml" {
+		locked, released = defined, nil
 	}
 	return slices.ContainsFunc(c.Edit.GetSplices(), func(s *pb.Splice) bool {
 		if role.Ecosystem == "npm" && keys.Parent(c.Path) != "" && len(locked) == 0 && (slices.Contains(s.Writes, "version") || slices.Contains(s.Writes, "name")) {

@@ -83,6 +83,7 @@ func parseGradleCatalog(text string, start int) (*Node, error) {
 				describeAlias(entry, name, text[entry.Start:entry.End])
 			}
 		}
+		describeGroups(table, name)
 	}
 	return root, nil
 }
@@ -94,11 +95,32 @@ func gradleAlias(table, alias string) string {
 	return strings.ToLower(aliasSeparators.Replace(alias)) + " among the " + table
 }
 
+// describeGroups ties each alias to those that it begins with. Gradle makes a group of such a one, so that a script
+// which uses kotlin must say so differently once there is a kotlin-coroutines.
+func describeGroups(table *Node, name string) {
+	members := map[string][]*Node{}
+	for _, entry := range table.Children {
+		for i, letter := range entry.Key {
+			if len(entry.Provides) > 0 && (letter == '-' || letter == '_') {
+				group := gradleAlias(name, entry.Key[:i])
+				entry.Needs, members[group] = append(entry.Needs, Need{Package: group, Weak: true}), append(members[group], entry)
+			}
+		}
+	}
+	for _, entry := range table.Children {
+		for _, alias := range entry.Provides {
+			if only := members[alias]; len(only) == 1 {
+				only[0].Fixed = true
+			}
+		}
+	}
+}
+
 func describeAlias(entry *Node, table, text string) {
 	var statement map[string]any
 	_ = toml.Unmarshal([]byte(text), &statement) // the whole file has parsed
 	name := gradleAlias(table, entry.Key)
-	entry.Fixed, entry.Count, entry.Provides, entry.Offers = false, false, []string{name}, []string{name + text}
+	entry.Fixed, entry.Provides, entry.Offers = false, []string{name}, []string{name + text}
 	switch value := statement[entry.Key].(type) {
 	case []any:
 		for _, library := range value {

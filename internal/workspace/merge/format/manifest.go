@@ -29,7 +29,13 @@ type statement struct {
 // longestKey bounds a key with all its parts. Names are made of each of its beginnings, for every entry under it.
 const longestKey = 512
 
+// isWholeNumber recognizes a count that is written as a string.
+func isWholeNumber(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+
 func holdsNumber(value *unstable.Node) bool {
+	if value.Kind == unstable.String {
+		return isWholeNumber(string(value.Data))
+	}
 	for children := value.Children(); children.Next(); {
 		if holdsNumber(children.Node()) {
 			return true
