@@ -338,3 +338,138 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Gaps in the lazy repository](gaps-in-the-lazy-repository.md) | git | fixed |
 | [Killed workers left their cgroups](killed-workers-leave-cgroups.md) | workers | fixed |
 | [Cached pages hid a read from the dashboard's advice](cached-pages-hid-a-read-from-advice.md) | workers | fixed |
+| [An agent's scratch blinded its required check](agents-scratch-blinds-the-required-check.md) | checks | fixed |
+| [An import missed a check that was added meanwhile](import-misses-a-new-check.md) | checks | fixed |
+| [A `Pipeline` took a revoked token for an outage](pipeline-hides-a-revoked-token.md) | clients | fixed |
+| [A client with two gateways never gave up](client-never-gives-up.md) | clients | fixed |
+| [A mailbox's longest name was refused](longest-mailbox-name-is-refused.md) | clients | fixed |
+| [A pipeline crashed every gateway](pipeline-crashes-every-gateway.md) | clients | fixed |
+| [A run was reported as refused, and then landed](refused-run-lands-after-hangup.md) | clients | fixed |
+| [An import over a link that kept breaking never ended](import-never-ends.md) | clients | fixed |
+| [An interrupted run committed](interrupted-run-commits.md) | clients | fixed |
+| [Codex could not resume after a diff that was not UTF-8](codex-cannot-resume-on-latin1.md) | clients | fixed |
+| [One tenant's prefix broke the list of tenants](latin1-prefix-breaks-json-tenants.md) | clients | fixed |
+| [Python gave up on a long call with its gateway](python-gives-up-on-a-long-call.md) | clients | fixed |
+| [Python raised a bare error for a cut reply](python-chokes-on-a-cut-reply.md) | clients | fixed |
+| [Python's `submit` lost buffered writes](python-submit-drops-buffered-writes.md) | clients | fixed |
+| [Received messages were too large to be read](large-receive-cannot-be-read.md) | clients | fixed |
+| [The connectors threw away a snapshot's news](connector-hides-a-snapshots-news.md) | clients | fixed |
+| [`export` left out files without a word](export-silently-omits-a-file.md) | clients | fixed |
+| [`logs` exited 0 after a failed write](logs-to-a-full-disk-exits-0.md) | clients | fixed |
+| [`message receive` died with the message](receive-into-closed-pipe-says-nothing.md) | clients | fixed |
+| [Loading git's index used up the quota of reads](index-uses-the-read-quota.md) | git | fixed |
+| [A check passed when git merge-base failed](check-passes-when-merge-base-fails.md) | git-answers | fixed |
+| [A check's visit made a private file readable](check-visit-opens-a-private-file.md) | git-answers | fixed |
+| [A comparison missed a rival's change](comparison-misses-a-rival.md) | git-answers | fixed |
+| [A confined tenant could not git add -A](confined-tenant-cannot-add-all.md) | git-answers | fixed |
+| [A discarded edit landed converted](discarded-edit-lands-converted.md) | git-answers | fixed |
+| [A large file looked modified](large-file-looks-modified.md) | git-answers | fixed |
+| [A renamed git hides a read (open)](renamed-git-hides-a-read.md) | git-answers | open |
+| [Showing an imported commit was no read](show-of-imported-commit-is-no-read.md) | git-answers | fixed |
+| [Six plain git commands failed in a run](plain-git-commands-fail.md) | git-answers | fixed |
+| [git log said that a submodule was deleted](log-says-a-submodule-was-deleted.md) | git-answers | fixed |
+| [git stash -u left changes behind](stash-u-leaves-changes-behind.md) | git-answers | fixed |
+| [A commit in another work tree undid rivals' commits](worktree-commit-undoes-rivals.md) | git-undoes | fixed |
+| [A commit on an import was rebased into a revert](commit-on-an-import-undoes-rivals.md) | git-undoes | fixed |
+| [A hook's look at the index rolled it back](hook-rolls-back-the-index.md) | git-undoes | fixed |
+| [A refresh took an edit out of a side branch](refresh-strips-a-side-branch.md) | git-undoes | fixed |
+| [A reset to FETCH_HEAD undid rivals' commits](fetch-head-undoes-rivals.md) | git-undoes | fixed |
+| [A reset to an annotated tag undid rivals' commits](annotated-tag-undoes-rivals.md) | git-undoes | fixed |
+| [A rival's commit showed as staged](rival-is-staged-after-reset.md) | git-undoes | fixed |
+| [A visit to an old commit deleted a file](visit-to-old-commit-deletes-file.md) | git-undoes | fixed |
+| [Restoring a checkpoint undid a rival's commit](restored-checkpoint-undoes-rivals.md) | git-undoes | fixed |
+| [git clean deleted a file under a new read prefix](wider-prefix-makes-clean-delete.md) | git-undoes | fixed |
+| [git pull landed half a merge](pull-lands-half-a-merge.md) | git-undoes | fixed |
+| [git revert wrote over a rival's file](revert-overwrites-rival.md) | git-undoes | fixed |
+| [A hung disk stopped the whole node](hung-disk-stops-the-whole-node.md) | health | fixed |
+| [New workers got sound ones given up](joiners-get-branches-killed.md) | health | fixed |
+| [The last running gateway could be removed](removing-the-last-running-gateway.md) | health | fixed |
+| [A forged trailer hid a tenant's commit](trailer-hides-a-tenants-commit.md) | history | fixed |
+| [A repeated import hid the history](repeated-import-hides-the-history.md) | history | fixed |
+| [A shallow clone cut the history for good](shallow-import-cuts-the-history.md) | history | fixed |
+| [A snapshot showed removed history](snapshot-shows-removed-history.md) | history | fixed |
+| [A tenant could stop backups and everybody's git](tenant-ruins-backups-and-git.md) | history | fixed |
+| [An import dropped the tags of earlier ones](pull-request-import-drops-tags.md) | history | fixed |
+| [Applying a failed import damaged the history](applying-a-failed-import-breaks-backups.md) | history | fixed |
+| [Git showed a picked commit as the imported one](import-with-base-misleads-git.md) | history | fixed |
+| [Removed history could be fetched](removed-history-is-still-readable.md) | history | fixed |
+| [Removing the history broke git in live runs](no-history-breaks-git-in-live-runs.md) | history | fixed |
+| [The seventeenth import dropped the history](seventeenth-import-drops-the-history.md) | history | fixed |
+| [Two imports at once damaged the history](import-race-breaks-git-and-backups.md) | history | fixed |
+| [`--no-history` sometimes removed nothing](no-history-leaves-the-history.md) | history | fixed |
+| [A checked import merged a folder's files](checked-import-appends-twice.md) | imports | fixed |
+| [A folder's import overwrote the commit that it lost to](folder-import-overwrites-the-winner.md) | imports | fixed |
+| [A patch of a file with CRLF did not apply to an export](patch-of-crlf-file-does-not-apply.md) | imports | fixed |
+| [An import after a rollback revived deleted files](import-after-rollback-revives-files.md) | imports | fixed |
+| [An import landed twice](import-lands-twice-after-gateway-loss.md) | imports | fixed |
+| [An import missed a new member of its project](import-misses-a-new-manifest.md) | imports | fixed |
+| [An import replaced files that it did not name](import-replaces-files-it-does-not-name.md) | imports | fixed |
+| [An import that lost a directory was called forbidden](import-that-loses-a-directory-is-forbidden.md) | imports | fixed |
+| [Some partial clones could not be imported](partial-clone-import-fails.md) | imports | fixed |
+| [`export` left out a folder named `.Git`](export-omits-a-file-without-a-word.md) | imports | fixed |
+| [A removed gateway was still trusted](removed-gateway-is-still-trusted.md) | keys | fixed |
+| [A revoked token opened a new gateway](revoked-token-opens-a-new-gateway.md) | keys | fixed |
+| [A rotation stopped a serving cluster](rotation-stops-a-serving-cluster.md) | keys | fixed |
+| [A store with a retired certificate still got files](retired-certificate-still-gets-files.md) | keys | fixed |
+| [A starting node took gigabytes](starting-node-takes-gigabytes.md) | memory | fixed |
+| [A pnpm catalog lost a used entry](pnpm-catalog-loses-a-used-entry.md) | merges | fixed |
+| [Equal bumps of a count in a Gradle catalog merged](equal-bumps-of-a-gradle-count-merge.md) | merges | fixed |
+| [Gradle's aliases broke each other](gradle-aliases-break-each-other.md) | merges | fixed |
+| [A branch never moved past its worker's gateway](branch-never-moves-past-its-gateway.md) | moves | fixed |
+| [A command that waited for a reservation blocked a move](waiting-command-blocks-the-move.md) | moves | fixed |
+| [A conflict brought back old scratch](conflict-brings-back-old-scratch.md) | moves | fixed |
+| [A kept link made a resumed run repeat its turns](kept-link-makes-resume-repeat-turns.md) | moves | fixed |
+| [A move emptied $HOME unannounced](move-silently-empties-home.md) | moves | fixed |
+| [A move ended a branch whose image had been removed](move-destroys-branch-of-removed-image.md) | moves | fixed |
+| [A move forgot the last refresh](move-forgets-the-last-refresh.md) | moves | fixed |
+| [A move lost files that a command was moving](move-loses-files-of-a-running-command.md) | moves | fixed |
+| [A move split hard links](move-splits-hard-links.md) | moves | fixed |
+| [A move used up a tenant's bytes](moved-branch-uses-up-the-quota.md) | moves | fixed |
+| [A moved branch answered no call](moved-branch-is-frozen.md) | moves | fixed |
+| [A moved branch's scratch stayed on the stores](moved-scratch-stays-on-the-stores.md) | moves | fixed |
+| [A second move hid what the first had lost](second-move-hides-lost-scratch.md) | moves | fixed |
+| [A small worker took branches and then ended them](move-to-a-small-worker-kills-branches.md) | moves | fixed |
+| [A snapshot dropped the link that --keep named](snapshot-drops-the-link-that-keep-names.md) | moves | fixed |
+| [Runs from a snapshot aborted for memory](runs-from-a-snapshot-abort-for-memory.md) | moves | fixed |
+| [SIGTERM got a worker killed for memory](sigterm-kills-worker-and-its-branches.md) | moves | fixed |
+| [A sandbox with no room to pack in lost its scratch](no-room-to-pack-scratch.md) | other | fixed |
+| [`--auto-apply` lost the work of an agent that had finished](auto-apply-loses-finished-work.md) | other | fixed |
+| [A backup dropped a snapshot's binary file](backup-drops-a-snapshots-file.md) | repairs | fixed |
+| [A backup left out a snapshot that could land](backup-drops-a-usable-snapshot.md) | repairs | fixed |
+| [A branch that was repaired from a running shell never committed](repair-in-a-running-shell-never-commits.md) | repairs | fixed |
+| [A commit that lost gave running commands wrong answers](lost-commit-blinds-running-commands.md) | repairs | fixed |
+| [A look at a stale file hid the dropped edit](a-look-hides-the-dropped-edit.md) | repairs | fixed |
+| [A refresh forgot a missing path deep in a new directory](refresh-forgets-a-deep-missing-path.md) | repairs | fixed |
+| [A repair did not have to look at a directory that had gone](repair-need-not-look-at-removed-depends.md) | repairs | fixed |
+| [A repair paid for a listing with another](repair-pays-with-another-listing.md) | repairs | fixed |
+| [A repeated `revert --all-of` committed again](repeated-revert-all-of-commits.md) | repairs | fixed |
+| [A rerun started on an old version](rerun-starts-on-an-old-version.md) | repairs | fixed |
+| [A restart dropped the snapshot](restart-drops-the-snapshot.md) | repairs | fixed |
+| [A restored snapshot landed half of its edits](restored-snapshot-lands-half.md) | repairs | fixed |
+| [A restored snapshot landed stale work](restored-snapshot-lands-stale-work.md) | repairs | fixed |
+| [A resumed repair landed half of the work](resumed-repair-lands-half.md) | repairs | fixed |
+| [A review branch undid a rival's commit](review-branch-undoes-rival.md) | repairs | fixed |
+| [A run from a snapshot ended in a conflict and kept nothing](run-from-snapshot-keeps-nothing.md) | repairs | fixed |
+| [A run from a snapshot lost its sixth attempt](snapshot-run-loses-sixth-attempt.md) | repairs | fixed |
+| [A run that gave up after a conflict kept half of its work](failed-repair-keeps-half.md) | repairs | fixed |
+| [Half of the work landed after the reply with a conflict was lost](lost-conflict-reply-lands-half.md) | repairs | fixed |
+| [`--auto-apply` kept half of its work](auto-apply-keeps-half-its-work.md) | repairs | fixed |
+| [`--depends` forgot the agent's fork](depends-forgets-the-agents-fork.md) | repairs | fixed |
+| [`apply --repair` made one end of a rename](apply-repair-halves-a-rename.md) | repairs | fixed |
+| [A search put a secret in the receipt](search-puts-a-secret-in-the-receipt.md) | tenants | fixed |
+| [A tenant blanked others' files in an export](confined-tenant-blanks-others-files-in-git.md) | tenants | fixed |
+| [A tenant read the messages of imports that it could not see](import-message-passes-read-prefix.md) | tenants | fixed |
+| [An import's message showed a secret](import-message-shows-a-secret.md) | tenants | fixed |
+| [The tenant `default` killed the operator's calls](default-kills-the-operators-calls.md) | tenants | fixed |
+| [The tenant `default` reverted the operator's commits](default-reverts-the-operators-commits.md) | tenants | fixed |
+| [`default`'s quota shut out the operator](default-quota-shuts-out-the-operator.md) | tenants | fixed |
+| [A closed Go client took a later message](closed-go-client-eats-a-message.md) | unheard | fixed |
+| [An interrupted Python receive took a later message](interrupted-receive-eats-a-message.md) | unheard | fixed |
+| [An interrupted `submit_or_restart` landed an empty branch](interrupted-restart-commits-nothing.md) | unheard | fixed |
+| [A refused sequencer of an old release led](refused-old-sequencer-leads.md) | upgrade | fixed |
+| [An import skipped a rule's check at an old gateway](new-import-skips-check-at-old-gateway.md) | upgrade | fixed |
+| [An old gateway missed queued runs](old-gateway-misses-queued-runs.md) | upgrade | fixed |
+| [An old program rewrote the cluster's folder](old-program-rewrites-the-folder.md) | upgrade | fixed |
+| [An old program's backup left out the queue](old-backup-omits-queue-and-images.md) | upgrade | fixed |
+| [`node remove` acted on two clusters](node-remove-crosses-clusters.md) | upgrade | fixed |
+| [`rotate certificates` upgraded an old cluster](rotate-upgrades-an-old-cluster.md) | upgrade | fixed |
