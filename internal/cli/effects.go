@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -82,14 +83,23 @@ func newAppend() *cobra.Command {
 // pathInRun reads a path as other programs in the sandbox do. From outside the workspace, a relative one starts at its root.
 func pathInRun(typed string) (string, error) {
 	const root = "/workspace"
-	dir, err := os.Getwd()
-	if err != nil || !access.Within(dir, root) {
+	dir, err := syscall.Getwd() // $PWD may have links in it
+	if filepath.IsAbs(typed) {
+		dir = "/"
+	} else if err != nil {
+		return "", fmt.Errorf("find the working directory: %w", err)
+	} else if !access.Within(dir, root) {
 		dir = root
 	}
-	if filepath.IsAbs(typed) {
-		dir = ""
+	// After a link, ".." is the parent of its target. Looking up any more of the path would be a needless read.
+	rest := typed
+	if at := strings.LastIndex(typed, "/../"); at >= 0 {
+		if dir, err = filepath.EvalSymlinks(dir + "/" + typed[:at]); err != nil {
+			return "", err
+		}
+		rest = typed[at:]
 	}
-	if full := filepath.Join(dir, typed); access.Within(full, root) {
+	if full := filepath.Join(dir, rest); access.Within(full, root) {
 		return full[len(root):], nil
 	}
 	return "", UsageError("%q is outside %s", typed, root)

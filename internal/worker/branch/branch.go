@@ -105,6 +105,7 @@ type Branch struct {
 	checking bool
 	leftOut  Ignored
 	mirror   atomic.Pointer[Mirror]
+	left     atomic.Pointer[leftTraits]
 	notices  []string // paths that the mirror is yet to hear of
 
 	caller

@@ -55,11 +55,8 @@ type entry struct {
 	file    *file
 	// A typed call replaced the file, so the change never merges.
 	replaced bool
-	// A file from the workspace has been put here, so it is not scratch, nor is one that is renamed over it.
-	// If it came by a rename from origin, it is only a backup while that path has a file again.
-	tracked bool
-	origin  *entry
-	// The other ends of the renames of such files to and from here. A repair drops all of them or none.
+	lineage
+	// The other ends of the renames of the workspace's files to and from here. A repair drops all of them or none.
 	renames []*entry
 	// The branch's change has been merged here with another run's, at this version.
 	mergedAt uint64
@@ -67,7 +64,9 @@ type entry struct {
 	children map[string]*entry
 	mtimeNs  int64 // when the branch last changed a directory's names
 	shownNs  int64 // the time that was shown for the committed file; zero if none was
-	// The branch has moved to a version at which the file is no longer the one that it showed.
+	// The place among the writes at which the branch last left no file here.
+	removedNs int64
+	// The branch has moved to a version at which the files at and under the path are not what it was shown: see arrival.
 	updated bool
 }
 

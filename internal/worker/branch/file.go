@@ -27,9 +27,9 @@ type file struct {
 	revision uint64
 
 	mode      uint32
-	writtenNs int64 // when the branch last changed or moved it; zero if it has not
-	mtimeNs   int64 // a time that the agent set or kept; zero if there is none
-	ownTime   bool  // the branch has given it a time, by more than a chmod
+	writtenNs int64 // its place in the order of files; zero until the branch changes or moves it
+	ownTime   bool  // that is the time of a write, and not one that a committed file was shown with
+	mtimeNs   int64 // a date that a program has given it since; zero if there is none
 
 	origin origin
 	own    buffer
@@ -70,13 +70,13 @@ func (b *Branch) touch(f *file) {
 	if f.isSpecial() { // a typed call has given it content
 		f.mode = defaultMode
 	}
-	f.mtimeNs, f.ownTime = 0, true
+	b.stamp(f)
 	b.markChanged(f)
 }
 
 func (b *Branch) markChanged(f *file) {
-	b.stamp(f)
-	f.edit = nil
+	b.times.writes++
+	f.revision, f.edit = b.times.writes, nil
 	if f.entry != nil {
 		f.entry.changed = true
 	}

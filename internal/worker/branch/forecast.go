@@ -27,10 +27,10 @@ func (f FS) Forecast(path string) *Forecast {
 	if found == nil {
 		found = b.atHand(path)
 	}
-	if found.GetKind() != pb.Entry_FILE || !found.HasContent || b.paths[path] != nil && b.paths[path].updated {
+	if found.GetKind() != pb.Entry_FILE || !found.HasContent || b.paths[path] != nil && b.paths[path].shownNs != 0 {
 		return nil
 	}
-	info := storedInfo(found, b.times.Committed(found.Version, found.MtimeNs))
+	info := storedInfo(found, b.noteShown(b.storedTime(path, found)))
 	return &Forecast{info, found.Content, path, b.version, found}
 }
 

@@ -146,7 +146,7 @@ func (f FS) Truncate(path string, size int64) error {
 // setAttribute changes a file's metadata. Directories keep none.
 func (f FS) setAttribute(verb, path string, change func(*file)) error {
 	err := f.withFile(verb, path, func(found *file) error {
-		found.mtimeNs = f.Branch.timeOf(found)
+		found.writtenNs = f.Branch.placeOf(found)
 		change(found)
 		f.Branch.markChanged(found)
 		return nil
@@ -168,8 +168,11 @@ func (f FS) Chmod(path string, permissions uint32) error {
 
 // SetMtime sets a file's modification time, as this branch sees it. On a directory it does nothing.
 func (f FS) SetMtime(path string, mtimeNs int64) error {
-	return f.setAttribute("touch", path, func(found *file) { found.mtimeNs, found.ownTime = max(1, mtimeNs), true })
+	return f.setAttribute("touch", path, func(found *file) { f.Branch.setDate(found, mtimeNs) })
 }
+
+// Touch gives a file the time of a write. On a directory it does nothing.
+func (f FS) Touch(path string) error { return f.setAttribute("touch", path, f.Branch.stamp) }
 
 // add runs body at a path where nothing is yet, and describes what it leaves there.
 func (f FS) add(verb, path string, body func(place *entry) (*entry, error)) (agent.Info, error) {

@@ -147,6 +147,7 @@ func (b *Branch) load(saved *pb.SavedBranch) error {
 	if err != nil {
 		return err
 	}
+	b.loadTimes(saved)
 	if _, read := b.otherNames[keys.Policy()]; read {
 		b.pinned = b.world.Settings()
 	}
@@ -174,7 +175,6 @@ func setOf[T comparable](items []T) map[T]bool {
 }
 
 func (b *Branch) loadEntries(entries []*pb.SavedEntry) error {
-	var files []*pb.SavedEntry
 	for _, saved := range entries {
 		if err := b.checkRoom(); err != nil {
 			return err
@@ -183,13 +183,11 @@ func (b *Branch) loadEntries(entries []*pb.SavedEntry) error {
 	}
 	for _, saved := range entries {
 		b.loadEntry(b.paths[saved.Path], saved)
-		if saved.File != nil {
-			files = append(files, saved)
-		}
 	}
-	// The files are written again now, in their order, on which build tools rely.
-	slices.SortStableFunc(files, func(x, y *pb.SavedEntry) int { return cmp.Compare(x.File.Revision, y.File.Revision) })
-	for _, saved := range files {
+	for _, saved := range entries {
+		if saved.File == nil {
+			continue
+		}
 		if err := b.loadFile(b.paths[saved.Path], saved.File); err != nil {
 			return err
 		}
@@ -212,11 +210,9 @@ func (b *Branch) loadEntry(e *entry, saved *pb.SavedEntry) {
 	if e.namesRead {
 		b.count(keys.Names(e.path))
 	}
-	if saved.TimeShown && !e.updated && e.wasFile() {
-		b.committedTime(e)
-	}
+	e.follows, e.vacated, e.indexed = saved.Follows, saved.Vacated, saved.Indexed
 	if saved.Origin != "" {
-		e.origin = b.entryAt(saved.Origin)
+		e.setOrigin(b.entryAt(saved.Origin))
 	}
 	for _, other := range saved.Renames {
 		e.renames = append(e.renames, b.entryAt(other))
@@ -231,11 +227,11 @@ func (b *Branch) loadEntry(e *entry, saved *pb.SavedEntry) {
 }
 
 func (b *Branch) loadFile(e *entry, saved *pb.SavedFile) error {
-	e.file = &file{entry: e, mode: saved.Mode, byEntry: saved.ByEntry, mtimeNs: saved.MtimeNs, ownTime: saved.OwnTime}
+	e.file = &file{entry: e, mode: saved.Mode, byEntry: saved.ByEntry, ownTime: saved.OwnTime}
 	if saved.Origin != "" {
 		e.file.origin = b.originOf(b.entryAt(saved.Origin))
 	}
-	b.stamp(e.file)
+	b.markChanged(e.file)
 	if len(saved.Own) == 0 {
 		return nil
 	}

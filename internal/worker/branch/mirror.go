@@ -13,12 +13,14 @@ type Mirror interface {
 	Change(paths []string, apply func() (changed []string)) error
 }
 
-// SetMirror replaces the branch's mirror. It may be nil.
+// SetMirror replaces the branch's mirror, and passes its traits on. It may be nil.
 func (b *Branch) SetMirror(mirror Mirror) {
-	if mirror == nil {
+	if b.keepTraits(); mirror == nil {
 		b.mirror.Store(nil)
 	} else {
 		b.mirror.Store(&mirror)
+		b.SetTraits(b.keptTraits())
+		b.left.Store(nil)
 	}
 }
 
@@ -69,5 +71,8 @@ func (b *Branch) mirrored(paths []string, apply func()) error {
 func (b *Branch) notice(path string) {
 	if b.mirror.Load() != nil {
 		b.notices = append(b.notices, path)
+	}
+	if left := b.left.Load(); left != nil {
+		left.changed[path] = true
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // What an open branch takes to another worker, beside what Save returns
@@ -28,43 +27,6 @@ func MayInterrupt(ctx context.Context) bool { return ctx.Value(interruptibleKey{
 
 // SetMoving says whether Save is for a move. It then takes a sealed branch too, since only one of the two can land.
 func (b *Branch) SetMoving(moving bool) { b.moving.Store(moving) }
-
-// A TraitKeeper is a Mirror that knows more of the files than the branch does.
-type TraitKeeper interface {
-	Traits() *pb.MountTraits
-	SetTraits(*pb.MountTraits)
-}
-
-func (b *Branch) traitKeeper() (keeper TraitKeeper) {
-	if mirror := b.mirror.Load(); mirror != nil {
-		keeper, _ = (*mirror).(TraitKeeper)
-	}
-	return keeper
-}
-
-// Traits returns what the mirror knows of the files that have been saved.
-func (b *Branch) Traits(saved *pb.SavedBranch) *pb.MountTraits {
-	keeper := b.traitKeeper()
-	if keeper == nil {
-		return nil
-	}
-	traits, isFile := keeper.Traits(), map[string]bool{}
-	for _, e := range saved.Entries {
-		isFile[e.Path] = e.File != nil || !e.Changed && e.Base.GetKind() == pb.Entry_FILE
-	}
-	traits.Linked = slices.DeleteFunc(traits.Linked, func(file *pb.MountTraits_Linked) bool {
-		file.Paths = slices.DeleteFunc(file.Paths, func(path string) bool { return !isFile[path] })
-		return len(file.Paths) < 2
-	})
-	return traits
-}
-
-// SetTraits gives the mirror of a branch that has just been loaded the result of Traits.
-func (b *Branch) SetTraits(traits *pb.MountTraits) {
-	if keeper := b.traitKeeper(); keeper != nil {
-		keeper.SetTraits(traits)
-	}
-}
 
 // Counted returns the keys of Options.Counted.
 func (b *Branch) Counted() []keys.Key {

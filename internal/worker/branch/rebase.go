@@ -156,15 +156,19 @@ func (r *rebase) move() error {
 		r.since = r.seen
 	}
 	r.openDebts()
+	if err := r.timing(r.moveFiles); err != nil {
+		return err
+	}
+	return r.moveValues()
+}
+
+func (r *rebase) moveFiles() error {
 	for _, e := range r.entries {
 		if err := cmp.Or(r.moveListing(e), r.moveEntry(e)); err != nil {
 			return err
 		}
 	}
-	if err := r.dropDependents(); err != nil {
-		return err
-	}
-	return r.moveValues()
+	return r.dropDependents()
 }
 
 func (r *rebase) openDebts() {
@@ -353,10 +357,9 @@ func (r *rebase) forget(e *entry) {
 	if e.dirRead {
 		r.readCount--
 	}
-	updated := !e.changed && (e.updated || e.shownNs != 0 || !e.wasFile())
 	*e = entry{
 		path: e.path, listing: e.listing, listedAt: e.listedAt, namesRead: e.namesRead, children: e.children,
-		probed: e.probed, wasVisible: e.wasVisible, updated: updated,
+		probed: e.probed, wasVisible: e.wasVisible, updated: e.updated,
 	}
 	r.notice(e.path)
 }

@@ -47,6 +47,7 @@ func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedB
 		Owed:    slices.DeleteFunc(slices.Sorted(maps.Keys(b.owed)), func(name string) bool { return !b.isOwed(name) }),
 		Dropped: slices.Sorted(maps.Keys(b.dropped)), DroppedWrites: dropped, StaleSince: b.since,
 	}
+	b.saveTimes(saved)
 	for _, e := range b.entries {
 		entry, err := b.saveEntry(e, omits(e))
 		if err != nil {
@@ -155,7 +156,7 @@ func (b *Branch) namedOrigin(f *file) origin {
 func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 	saved := &pb.SavedEntry{
 		Path: e.path, Reliance: uint32(e.reliance), DirRead: e.dirRead, NamesRead: e.namesRead, Probed: e.probed,
-		ContentRead: e.contentRead, WasVisible: e.wasVisible, TimeShown: e.shownNs != 0, Updated: e.updated,
+		ContentRead: e.contentRead, WasVisible: e.wasVisible, TimeShown: e.shownNs != 0, ShownNs: e.shownNs, Updated: e.updated,
 	}
 	if e.base != nil {
 		saved.Base = withoutContent(e.base)
@@ -168,6 +169,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 	}
 	saved.Changed, saved.Dir, saved.MergedAt = e.changed, e.dir, e.mergedAt
 	saved.Replaced, saved.Tracked = e.replaced, e.tracked
+	saved.Follows, saved.Vacated, saved.Indexed = e.follows, e.vacated, e.indexed
 	if parent := b.paths[keys.Parent(e.path)]; parent != nil {
 		saved.Linked = parent.children[baseName(e.path)] == e
 	}
@@ -183,7 +185,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 	f, named := e.file, b.namedOrigin(e.file)
 	saved.File = &pb.SavedFile{
 		Mode: f.mode, Origin: named.path, Own: make([]byte, f.size()-named.size()),
-		ByEntry: f.byEntry, Revision: f.revision, MtimeNs: f.mtimeNs, OwnTime: f.ownTime,
+		ByEntry: f.byEntry, Revision: f.revision, WrittenNs: b.placeOf(f), MtimeNs: f.mtimeNs, OwnTime: f.ownTime,
 	}
 	_, err := b.readAt(f, saved.File.Own, named.size())
 	return saved, err

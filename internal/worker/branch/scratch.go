@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -16,14 +17,9 @@ type Ignored struct {
 	Names []string
 }
 
-// isTracked reports whether the file at an entry counts as one that was in the workspace, and so is never scratch.
-func (e *entry) isTracked() bool {
-	return e.wasFile() || e.tracked && (e.origin == nil || e.origin.file == nil)
-}
-
 // checkTrackable refuses to move a file from the workspace into .git, where it could neither land nor be dropped.
 func checkTrackable(source, target *entry) error {
-	if source.file != nil && source.file.isSpecial() && (target.wasFile() || target.tracked) {
+	if source.file != nil && source.file.isSpecial() && (target.wasFile() || target.isFile() && target.isTracked()) {
 		return errSpecialOverFile
 	}
 	if source.isTracked() && gitignore.InGitDir(target.path) && !gitignore.InGitDir(source.path) {
@@ -38,7 +34,7 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 	var matcher *gitignore.Matcher
 	ignored = Ignored{b.leftOut.Files, slices.Clone(b.leftOut.Names)}
 	for _, e := range b.entries {
-		if e.file == nil || e.isTracked() {
+		if e.file == nil || e.isTracked() && !e.file.isSpecial() {
 			continue
 		}
 		if b.ctx.Err() != nil {
@@ -52,7 +48,7 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 			ignored.Files--
 			continue
 		}
-		name, err := matcher.Ignores(e.path)
+		name, err := ignoredName(matcher, e)
 		if err != nil {
 			return nil, Ignored{}, err
 		}
@@ -66,6 +62,41 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 	}
 	slices.Sort(ignored.Names)
 	return scratch, Ignored{ignored.Files + len(scratch), slices.Compact(ignored.Names)}, nil
+}
+
+// ignoredName is Matcher.Ignores for a file that is not tracked. Many programs rewrite a file by making it anew. So if
+// the workspace had one in spite of .gitignore, it has the next at the path to which that was moved.
+func ignoredName(matcher *gitignore.Matcher, e *entry) (string, error) {
+	name, err := matcher.Ignores(e.path)
+	if home := e.home(); name != "" && home != nil {
+		if former, err := matcher.Ignores(home.path); former != "" || err != nil {
+			return "", err
+		}
+	}
+	return name, err
+}
+
+// SetIndexed says which files git's index has besides the committed ones. They are not scratch while it does.
+func (b *Branch) SetIndexed(paths []string) error {
+	indexed := setOf(paths)
+	return b.do(nil, "list the changes in", ".", func() error {
+		for _, e := range b.entries {
+			e.indexed = indexed[e.path] && !gitignore.InGitDir(e.path)
+		}
+		return nil
+	})
+}
+
+// Track has a file that the branch has just written land, whatever .gitignore says.
+func (b *Branch) Track(path string) error {
+	return b.do(nil, "write", path, func() error {
+		e := b.entryAt(path)
+		if gitignore.InGitDir(path) && !e.wasFile() {
+			return withErrno(errors.New("a workspace holds nothing under .git"), syscall.EINVAL)
+		}
+		e.track()
+		return nil
+	})
 }
 
 func (b *Branch) readIgnoreFile(path string) ([]byte, error) {

@@ -9,60 +9,118 @@ import (
 )
 
 // times is what a branch knows of the times that it has shown. Package filetime has the rules.
+//
+// A branch has one order of files, the one that it shows. Only new content at a path or a touch moves a file in it,
+// and a rename, a commit, a check and a saved branch all keep it.
 type times struct {
 	filetime.View
 	// lastWritten is the only file whose time may still move to the next second.
 	lastWritten *file
 	writes      uint64 // the last file revision
+	arrivals    []arrival
+	// recent has the times that were shown and could be taken for the clock's. Programs copy them from file to file.
+	recent map[int64]bool
 }
 
-// stamp gives a file the time and the revision of a write.
+// stamp gives a file the time of a write.
 func (b *Branch) stamp(f *file) {
-	if last := b.times.lastWritten; last != nil && last != f {
-		b.settleTime(last)
+	if b.times.lastWritten != f {
+		b.settleLastWrite()
 	}
 	b.times.lastWritten = f
-	b.times.writes++
 	b.times.Issuer = b.options.WriteTimes
-	f.revision = b.times.writes
-	f.writtenNs = b.times.Write(b.world.Now().UnixNano(), b.version)
+	f.writtenNs, f.mtimeNs, f.ownTime = b.times.Write(b.world.Now().UnixNano(), b.version), 0, true
 }
 
-// settleTime moves the last write past the file that it replaces. That depends on its size, so it is put off until
+// nextTime returns the time of a write, for something that is not one.
+func (b *Branch) nextTime() int64 {
+	f := &file{}
+	b.stamp(f)
+	return f.writtenNs
+}
+
+// settleLastWrite moves the last write past the file that it replaces. That depends on its size, so it is put off until
 // the time is shown or another file is written.
-func (b *Branch) settleTime(f *file) {
-	if f != b.times.lastWritten || f.entry == nil || f.mtimeNs != 0 || b.times.IsCheckout() {
+func (b *Branch) settleLastWrite() {
+	f := b.times.lastWritten
+	if f == nil || f.entry == nil || f.mtimeNs != 0 || b.times.IsCheckout() {
 		return
 	}
 	f.writtenNs = b.times.Replace(b.world.Now().UnixNano(), f.writtenNs, f.entry.base, uint64(f.size()))
 }
 
 // timeOf returns the time to show for a file.
-func (b *Branch) timeOf(f *file) int64 {
+func (b *Branch) timeOf(f *file) int64 { return b.noteShown(cmp.Or(f.mtimeNs, b.placeOf(f))) }
+
+// placeOf returns the time that a file has unless a program gives it a date.
+func (b *Branch) placeOf(f *file) int64 {
 	switch {
-	case f.mtimeNs != 0:
-		return f.mtimeNs
+	case f == b.times.lastWritten:
+		b.settleLastWrite()
+		return f.writtenNs
 	case f.writtenNs != 0:
-		b.settleTime(f)
 		return f.writtenNs
 	case f.entry != nil:
 		return b.committedTime(f.entry)
 	}
-	return b.times.Committed(f.origin.stored.GetVersion(), f.origin.stored.GetMtimeNs()) // it is open, and has no path
+	return b.storedTime(f.origin.path, f.origin.stored) // it is open, and has no path
 }
 
 // committedTime returns the time to show for the committed file at an entry.
 func (b *Branch) committedTime(e *entry) int64 {
-	switch {
-	case e.shownNs != 0:
-	case e.updated:
-		// The branch may have built something from the old content, so the new one counts as written now.
-		b.stamp(&file{})
-		e.shownNs = b.times.lastWritten.writtenNs
-	default:
-		e.shownNs = b.times.Committed(e.base.Version, e.base.MtimeNs)
+	if e.shownNs == 0 {
+		e.shownNs = b.storedTime(e.path, e.base)
 	}
-	return e.shownNs
+	return b.noteShown(e.shownNs)
+}
+
+// noteShown adds a time to the recent ones, and returns it.
+func (b *Branch) noteShown(ns int64) int64 {
+	if !filetime.IsRecent(b.started, ns) {
+		return ns
+	}
+	if b.times.recent == nil {
+		b.times.recent = map[int64]bool{}
+	} else if len(b.times.recent) > 4*len(b.entries) { // keep those that a file still has
+		clear(b.times.recent)
+		for _, e := range b.entries {
+			if b.times.recent[e.shownNs] = true; e.file != nil {
+				b.times.recent[cmp.Or(e.file.mtimeNs, e.file.writtenNs)] = true
+			}
+		}
+	}
+	b.times.recent[ns] = true
+	return ns
+}
+
+// setDate gives a file a time that a program has chosen.
+func (b *Branch) setDate(f *file, ns int64) {
+	if b.nextTime(); !b.times.recent[ns] {
+		ns = b.times.Date(b.started, b.world.Now().UnixNano(), ns)
+	}
+	f.mtimeNs = max(1, ns)
+}
+
+// keepTimes readies some files to take their times to other paths, and reports whether all may. One that the branch
+// has not written may not if it takes another's place, where it is new content.
+func (b *Branch) keepTimes(sources, targets []*entry) bool {
+	all := true
+	for i, source := range sources {
+		if !source.isFile() {
+			continue
+		}
+		switch f, target := b.fileOf(source), targets[i]; {
+		case f.ownTime || f.mtimeNs != 0:
+		case f.origin.path == target.path && f.origin.stored.GetVersion() == target.base.GetVersion(): // it goes back
+			f.writtenNs = b.committedTime(target)
+			all = all && !target.isFile()
+		default:
+			f.writtenNs = b.times.Renamed(b.placeOf(f))
+			all = all && !target.isFile() && !target.wasFile() &&
+				b.options.WriteTimes.Allows(f.origin.path, filetime.Rename{To: target.path, Ns: f.writtenNs, Size: f.size()})
+		}
+	}
+	return all
 }
 
 // inTimeOrder returns the indexes of some entries: those of directories first, and then of files from oldest to newest.
@@ -77,8 +135,7 @@ func (b *Branch) inTimeOrder(entries []*entry) []int {
 	return order
 }
 
-// stampEffects gives the written files the times that they are stored with: from now on, a step apart,
-// in the order of their writes.
+// stampEffects gives the written files the times that they are stored with: from now on, a step apart, in their order.
 func (s *sealer) stampEffects() {
 	now := s.world.Now().UnixNano()
 	first := now
@@ -87,12 +144,27 @@ func (s *sealer) stampEffects() {
 		if m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_EDIT_FILE {
 			e := s.paths[m.Key]
 			first = max(first, filetime.Replacing(now, e.base, uint64(e.file.size())))
-			m.MtimeNs, written = e.file.writtenNs, append(written, m)
+			m.MtimeNs, written = max(e.file.writtenNs, e.file.mtimeNs), append(written, m)
 		}
 	}
 	slices.SortStableFunc(written, byTime)
+	s.orderBackdated(written)
 	for i, m := range written {
 		m.MtimeNs = filetime.Stored(first) + int64(i)*filetime.Step
+	}
+}
+
+// orderBackdated sorts by their dates the files that were written in a row and given earlier ones, as by cp -a or tar.
+// They stay after the writes before them, or their new content would never be built.
+func (s *sealer) orderBackdated(written []*pb.Mutation) {
+	dateOf := func(m *pb.Mutation) int64 { return s.paths[m.Key].file.mtimeNs }
+	for start := 0; start < len(written); {
+		end := start
+		for end < len(written) && dateOf(written[end]) != 0 && dateOf(written[end]) < written[end].MtimeNs {
+			end++
+		}
+		slices.SortStableFunc(written[start:end], func(a, b *pb.Mutation) int { return cmp.Compare(dateOf(a), dateOf(b)) })
+		start = end + 1
 	}
 }
 

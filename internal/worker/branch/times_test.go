@@ -2,9 +2,11 @@ package branch_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 )
 
 func timeOf(t *testing.T, b *branch.Branch, path string) int64 {
@@ -60,20 +62,51 @@ func TestARenameGivesAPathANewTime(t *testing.T) {
 	w := workspace(t)
 	land(t, w, all(write("d/z", "1"), write("d/a", "2"), write("one", "1"), write("two", "2")))
 	b := w.Branch(branch.Options{})
+	before := timeOf(t, b, "d/z")
 	must(t, all(write("mark", ""), rename("one", "two"), rename("d", "e"))(b))
-	inOrder(t, b, nil, "mark", "two", "e/z", "e/a")
+	inOrder(t, b, nil, "e/z", "e/a", "mark", "two")
+	if timeOf(t, b, "e/z") == before {
+		t.Error("a new path has a time that was stored")
+	}
+}
+
+func TestFilesOfOneImportDoNotPassForEachOtherAtANewPath(t *testing.T) {
+	w, issuer, times := workspace(t), &filetime.Issuer{}, map[int64]bool{}
+	for _, from := range []string{"dir/one", "dir/two"} {
+		b := w.Branch(branch.Options{WriteTimes: issuer})
+		must(t, rename(from, "new")(b))
+		times[timeOf(t, b, "new")] = true
+	}
+	if len(times) != 2 {
+		t.Error("two contents of one size had one time")
+	}
 }
 
 func TestAfterARepairWhatWasBuiltFromTheOldFilesIsOutOfDate(t *testing.T) {
-	w := workspace(t)
-	land(t, w, all(write("theirs", "1"), write("out", "1")))
-	b := w.Branch(branch.Options{})
-	timeOf(t, b, "theirs")
-	must(t, all(write("mine", "1"), write("out", "22"), write("object", "1"))(b))
-	land(t, w, all(write("theirs", "333"), write("out", "333")))
-	_, err := b.Seal()
-	must(t, err)
-	_, err = b.Repair(branch.Guard{Judge: w})
-	must(t, err)
-	inOrder(t, b, nil, "out", "mine", "object", "theirs")
+	writes := func(paths, text string) (doings []doing) {
+		for path := range strings.FieldsSeq(paths) {
+			doings = append(doings, write(path, text))
+		}
+		return doings
+	}
+	for _, c := range []struct{ ours, rivals, want string }{
+		{"mine out", "theirs out", "out mine theirs"},
+		{"mine out object", "theirs out", "mine object out theirs"},
+		{"mine src out", "src", "mine out src"},
+		{"mine src out log", "src out", "mine log out src"},
+		{"mine", "theirs out", "out mine theirs"},
+		{"out", "dir/new dir/deep/new absent/deep/new theirs", "out dir/new dir/deep/new absent/deep/new theirs"},
+	} {
+		w := workspace(t)
+		land(t, w, all(writes("theirs src out", "1")...))
+		b := w.Branch(branch.Options{})
+		must(t, all(look("stat", "theirs"), look("ls", "dir/*"), look("stat", "absent"), all(writes(c.ours, "22")...))(b))
+		land(t, w, all(writes(c.rivals, "333")...))
+		_, err := b.Seal()
+		must(t, err)
+		_, err = b.Repair(branch.Guard{Judge: w})
+		must(t, err)
+		want := strings.Fields(c.want)
+		inOrder(t, b, want[len(want)-1:], want...)
+	}
 }

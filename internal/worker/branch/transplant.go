@@ -220,8 +220,9 @@ func (b *Branch) place(path string, blob *file) error {
 			return err
 		}
 	}
-	e = b.set(e, f, false)
-	e.tracked, e.origin = f != nil, nil
+	if e = b.set(e, f, false); f != nil {
+		e.track()
+	}
 	b.notice(path)
 	return nil
 }

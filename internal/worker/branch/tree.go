@@ -1,7 +1,6 @@
 package branch
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
@@ -20,10 +19,13 @@ func (b *Branch) set(found *entry, f *file, dir bool) *entry {
 	}
 	e.changed, e.file, e.dir = true, f, dir
 	if f != nil {
-		f.entry = e
+		if f.entry = e; f.writtenNs == 0 {
+			b.stamp(f)
+		}
 		b.markChanged(f)
 	} else {
-		e.tracked, e.origin = false, nil
+		b.settleLastWrite()
+		e.vacated, e.removedNs = true, b.times.Latest()+1
 	}
 
 	b.entryAt(keys.Parent(e.path)).mtimeNs = b.world.Now().UnixNano()
@@ -176,7 +178,7 @@ func (b *Branch) rename(source, target *entry) error {
 		if err := checkTrackable(source, target); err != nil {
 			return err
 		}
-		b.move(source, target)
+		b.moveAll([]*entry{source}, []*entry{target})
 		return nil
 	case target.isFile():
 		return syscall.ENOTDIR
@@ -215,38 +217,25 @@ func (b *Branch) rename(source, target *entry) error {
 			return err
 		}
 	}
-	for _, i := range b.inTimeOrder(sources) {
-		if e := sources[i]; e.isDir() {
-			b.set(targets[i], nil, true)
-			b.set(e, nil, false)
-		} else {
-			b.move(e, targets[i])
-		}
-	}
+	b.moveAll(sources, targets)
 	return nil
 }
 
-func (b *Branch) move(source, target *entry) {
-	f := b.fileOf(source)
-	// Another committed file may have had this one's time at the target, so it gets a new one. The time of a write
-	// is the file's alone, and stays, so that a rename does not change the order of writes.
-	written, last := f.writtenNs, b.times.lastWritten
-	if !f.ownTime {
-		f.mtimeNs, written = 0, 0
-	}
-	target = b.set(target, f, false)
-	if f.ownTime = true; written != 0 && f != last {
-		f.writtenNs, b.times.lastWritten = written, nil
-	}
-	if source.wasFile() || source.tracked {
-		if target.tracked, target.origin = true, source.origin; !source.tracked {
-			target.origin = source
+// moveAll keeps the files in their order: if one needs a new time, all get one.
+func (b *Branch) moveAll(sources, targets []*entry) {
+	keepsTimes := b.keepTimes(sources, targets)
+	for _, i := range b.inTimeOrder(sources) {
+		e := sources[i]
+		if e.isDir() {
+			b.set(targets[i], nil, true)
+			b.set(e, nil, false)
+			continue
 		}
-		if !slices.Contains(target.renames, source) {
-			source.renames, target.renames = append(source.renames, target), append(target.renames, source)
+		f := b.fileOf(e)
+		if b.move(e, targets[i]); !keepsTimes {
+			b.stamp(f)
 		}
 	}
-	b.set(source, nil, false)
 }
 
 // create puts an empty file or link where nothing is.

@@ -106,10 +106,14 @@ func (j *Job) effect(effect *api.Effect) error {
 	}
 	switch effect.Kind {
 	case api.Effect_KIND_APPEND:
+		add := j.Branch.Append
 		if effect.NewLine {
-			return j.Branch.AppendLines(key, effect.Value)
+			add = j.Branch.AppendLines
 		}
-		return j.Branch.Append(key, effect.Value)
+		if err := add(key, effect.Value); err != nil {
+			return err
+		}
+		return j.Branch.Track(key) // no program is there to use scratch
 	case api.Effect_KIND_COUNTER_ADD:
 		return j.Branch.CounterAdd(key, effect.Amount)
 	case api.Effect_KIND_CONTEXT_PUT:

@@ -92,11 +92,12 @@ func (k socket) Git(name string, request *gitcall.Request) (*gitcall.Reply, erro
 	return k.session.repository.Call(name, request)
 }
 
-// takeGitMessage gives the run the message and the author of the agent's commits.
+// takeGitMessage gives the run the message and the author of the agent's commits, and the files that they track.
 func (s *session) takeGitMessage() {
 	if s.repository == nil || s.checked != nil {
 		return
 	}
+	_ = s.repository.TrackIndexed() // if the agent has spoilt the index, what git last left in it stands
 	if described, changed := s.repository.Describe(); changed {
 		s.ownMessage.Store(described.Message)
 		s.author.Store(described.Author)

@@ -24,6 +24,8 @@ type Issuer struct {
 	// Every time that was issued is before floor, or in ahead.
 	floor int64
 	ahead btree.Set[int64]
+	// renames has the hashes of the latest renames, and of those before them.
+	renames [2]map[uint64]uint64
 }
 
 // issue returns the first free time from ns on. A nil Issuer takes every time to be free.

@@ -34,9 +34,12 @@ type View struct {
 	spans btree.Map[uint64, span]
 	// latest is the latest time so far, and lead how far the branch's writes are ahead of the clock.
 	latest, lead int64
-	// firstWrite is zero until there is one, and writtenAt is the branch's version then.
+	// firstWrite is zero until there is one, and then dateRoom before it. writtenAt is the branch's version then.
 	firstWrite int64
 	writtenAt  uint64
+	// lastCommit is the latest time before the first write, and lastWriteAt is the clock's at the last write.
+	lastCommit, lastWriteAt int64
+	dates                   dates
 	// checkout is set if the files are shown as just checked out.
 	checkout *checkout
 }
@@ -65,7 +68,7 @@ func (v *View) Committed(version uint64, storedNs int64) int64 {
 		own = span{shown, shown, shown - storedNs}
 	}
 	v.spans.Set(version, own)
-	v.latest = max(v.latest, shown)
+	v.latest, v.lastCommit = max(v.latest, shown), max(v.lastCommit, shown)
 	return shown
 }
 
@@ -108,15 +111,28 @@ func (v *View) position(version uint64) int64 {
 
 // Write returns the time of a write that a branch makes now, at a version. It is later than every time so far.
 func (v *View) Write(now int64, version uint64) int64 {
-	if v.firstWrite != 0 {
-		return v.advance(now, writeAfter(now+v.lead, v.latest))
+	if v.lastWriteAt = now; v.firstWrite != 0 {
+		return v.advance(now, writeAfter(now+v.lead, max(v.latest, v.firstWrite+dateRoom)))
 	}
-	// The commits that have not been shown yet need room before it.
-	last, _, _ := v.spans.Max()
-	room := lateRoom + min(lateRoom, max(0, v.position(version)-v.position(last)))
-	v.firstWrite, v.writtenAt = writeAfter(now, v.latest+room), version
-	return v.advance(now, v.firstWrite)
+	v.firstWrite, v.writtenAt = writeAfter(now, v.afterCommits(version))-dateRoom, version
+	return v.advance(now, v.firstWrite+dateRoom)
 }
+
+// afterCommits returns the time that a first write must follow. The commits that have not been shown yet need room
+// before it, and so do dates.
+func (v *View) afterCommits(version uint64) int64 {
+	if v.checkout != nil {
+		return v.firstWrite + dateRoom
+	}
+	last, _, _ := v.spans.Max()
+	return v.lastCommit + dateRoom + lateRoom + min(lateRoom, max(0, v.position(version)-v.position(last)))
+}
+
+// OwnTimes returns the time at which those of Committed end and all others begin. It is zero before the first write.
+func (v *View) OwnTimes() int64 { return v.firstWrite }
+
+// Latest returns the latest time so far.
+func (v *View) Latest() int64 { return v.latest }
 
 // Replace returns the time of the branch's latest write, once it is known to put content of some size in old's place.
 func (v *View) Replace(now, writtenNs int64, old *pb.Entry, size uint64) int64 {
@@ -139,6 +155,7 @@ func writeAfter(now, ns int64) int64 {
 // Later writes follow it.
 func (v *View) advance(now, ns int64) int64 {
 	issued := v.Issuer.issue(now, ns)
-	v.latest, v.lead = max(v.latest, issued), max(v.lead, ns-now)
+	v.latest, v.lead = max(v.latest, issued), max(v.lead, ns-v.lastWriteAt)
+	v.dates.noteLead(v.lastWriteAt, v.lead)
 	return issued
 }

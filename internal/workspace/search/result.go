@@ -331,6 +331,9 @@ func (r *Result) Differs() (first string) {
 	return first
 }
 
+// Differing returns all such paths, in order.
+func (r *Result) Differing() []string { return slices.Sorted(maps.Keys(r.differing)) }
+
 // Memory is about how many bytes the result holds.
 func (r *Result) Memory() int64 {
 	const perPath, perState = 128, 1 << 10

@@ -31,7 +31,7 @@ func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply
 	c := &call{Repository: r, Request: request, reply: &gitcall.Reply{Supplied: true, Checking: r.Checkout != nil}}
 	answer := map[string]func() error{
 		gitcall.Open: c.open, gitcall.Prepare: c.prepare, gitcall.Keep: c.keep, gitcall.Monitor: c.monitor,
-		gitcall.Show: c.show, gitcall.Done: func() error { return r.takeFullIndex(r.current.Load()) },
+		gitcall.Show: c.show, gitcall.Done: c.done,
 	}[name]
 	r.Branch.SyncGitDir()
 	r.foreign.ownPlaced.Store(false)
@@ -105,6 +105,14 @@ func (c *call) open() error {
 		}
 	}
 	return nil
+}
+
+// done follows a command that may have changed the index.
+func (c *call) done() error {
+	if err := c.takeFullIndex(c.current.Load()); err != nil {
+		return err
+	}
+	return c.trackIndexed()
 }
 
 // prepare moves the repository if the command would use a file that is newer in the branch. Its words may then name
@@ -401,13 +409,7 @@ func (c *call) keep() error {
 	if err != nil {
 		return err
 	}
-	var added []string
-	for path, entries := range changes {
-		if len(entries) > 0 {
-			added = append(added, path)
-		}
-	}
-	scratch, err := c.Branch.ScratchAmong(added)
+	scratch, err := c.Branch.ScratchAmong(changes.added())
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,16 @@ func (t *trunk) each(dir string, descends func(dir string) bool, visit func(gitf
 	return nil
 }
 
+// added returns the paths at which the index has another file than the tip.
+func (s staged) added() (paths []string) {
+	for path, entries := range s {
+		if len(entries) > 0 {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
 // cover adds to a cone the directories of the changes.
 func (s staged) cover(c cone) {
 	for path := range s {
@@ -108,6 +118,29 @@ func (r *Repository) readStaged(t *trunk, path string) (staged, error) {
 		return staged{}, err
 	}
 	return t.compare(index, nil)
+}
+
+// TrackIndexed tells the branch which new files the index has. As in any clone, .gitignore does not apply to those.
+func (r *Repository) TrackIndexed() error {
+	if r.current.Load() == nil {
+		return nil
+	}
+	r.calling.Lock()
+	defer r.calling.Unlock()
+	r.Branch.SyncGitDir()
+	return r.trackIndexed()
+}
+
+func (r *Repository) trackIndexed() error {
+	index := gitcall.Index
+	if r.has(gitcall.FullIndex) {
+		index = gitcall.FullIndex
+	}
+	changes, err := r.readStaged(r.current.Load().trunk, index)
+	if err != nil {
+		return err
+	}
+	return r.Branch.SetIndexed(changes.added())
 }
 
 // supplyFullIndex writes the index for a program that opens the repository by itself. It takes time by the workspace's
@@ -160,7 +193,7 @@ func (r *Repository) takeFullIndex(current *state) error {
 	if err := r.write(files{gitcall.Index: index}); err != nil {
 		return err
 	}
-	return r.Branch.Remove(gitcall.FullIndex)
+	return errors.Join(r.Branch.SetIndexed(changes.added()), r.Branch.Remove(gitcall.FullIndex))
 }
 
 // apply makes the changes that lead from one index to another.

@@ -114,7 +114,8 @@ func traitsOf(name string, args []string) traits {
 			indexOnly = "--cached"
 		}
 		if hasOption(args, indexOnly) {
-			t.refusal = "what " + indexOnly + " does would not land, so change the file and not only the index"
+			t.refusal = "what " + indexOnly + " does would not land, so change the file and not only the index. " +
+				"To stop tracking a new file, use `git reset origin/main -- PATH`"
 		}
 	case "stash":
 		t.scans = hasOption(args, "-u", "-a", "--include-untracked", "--all") && args[0] != "show"

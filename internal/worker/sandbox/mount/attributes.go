@@ -92,6 +92,9 @@ func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut
 		// The branch has already timed a truncation, and it knows better than the kernel's "now".
 		if modified, ok := in.GetMTime(); ok && !r.removed && !resized {
 			setTime := func(path string) error { return r.fs.SetMtime(path, modified.UnixNano()) }
+			if in.Valid&fuse.FATTR_MTIME_NOW != 0 {
+				setTime = r.fs.Touch
+			}
 			if err := m.atEachName(r, setTime); err != nil {
 				return err
 			}
@@ -105,12 +108,18 @@ func (m *Mount) chmod(r request, mode uint32) error {
 		return m.atEachName(r, func(path string) error { return r.fs.Chmod(path, mode&permissionBits) })
 	}
 	if r.node != m.nodes.root { // its inode passes to the next command
-		r.node.setDirectoryMode(mode)
+		m.nodes.setDirectoryMode(r.node, mode)
 	}
 	return nil
 }
 
-func (n *node) setDirectoryMode(mode uint32) { n.toggled.Store(mode&0o7777 ^ 0o755) }
+func (t *tree) setDirectoryMode(dir *node, mode uint32) { t.toggle(dir, mode&0o7777^0o755) }
+
+func (t *tree) toggle(dir *node, bits uint32) {
+	if dir.toggled.Store(bits); bits != 0 {
+		t.hasModes.Store(true)
+	}
+}
 
 // StatFs describes a file system with room for one commit.
 func (m *Mount) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

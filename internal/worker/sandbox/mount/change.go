@@ -33,7 +33,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	var held bool
 	m.kernel.answerQueued(queued, func() {
 		if held = m.asked && !m.device.exact || slices.ContainsFunc(paths, m.nodes.holdsFile); !held {
-			if changed = m.nodes.unlinkChanged(apply()); !m.asked {
+			if changed = m.unlinkChanged(apply(), false); !m.asked {
 				changed = nil
 			}
 		}
@@ -46,7 +46,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	}
 	err := m.device.options.Pause(func() {
 		m.writeBackAll()
-		for _, path := range m.nodes.unlinkChanged(apply()) {
+		for _, path := range m.unlinkChanged(apply(), true) {
 			m.invalidate(path, true)
 		}
 	})

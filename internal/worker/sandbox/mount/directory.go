@@ -108,7 +108,7 @@ func (m *Mount) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fus
 	status := m.create(&in.InHeader, name, out, branch.FS.Mkdir)
 	if status.Ok() {
 		made, _, _ := m.nodes.resolve(out.NodeId)
-		made.setDirectoryMode(in.Mode)
+		m.nodes.setDirectoryMode(made, in.Mode)
 		out.Mode ^= made.toggled.Load()
 	}
 	return status

@@ -1,12 +1,14 @@
 package mount
 
 import (
+	"fmt"
+	"path"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
@@ -66,11 +68,34 @@ type linked struct {
 }
 
 func (l linked) WriteAt(p []byte, offset int64) error {
-	return l.mount.atEachName(l.request, func(path string) error { return l.fs.WriteAt(path, p, offset) })
+	return l.change(func(path string) error { return l.fs.WriteAt(path, p, offset) }, offset)
 }
 
 func (l linked) Truncate(size int64) error {
-	return l.mount.atEachName(l.request, func(path string) error { return l.fs.Truncate(path, size) })
+	return l.change(func(path string) error { return l.fs.Truncate(path, size) }, size)
+}
+
+// change alters the content from an offset on. If there is no room for that at every name, it takes back what it has
+// added. What it has overwritten is gone, so the branch then fails rather than land names that differ.
+func (l linked) change(at func(path string) error, offset int64) error {
+	before, err := l.Stat()
+	if err != nil {
+		return err
+	}
+	var done []string
+	err = l.mount.atEachName(l.request, func(path string) error {
+		done = append(done, path)
+		return at(path)
+	})
+	if err == nil || branch.Errno(err) == syscall.ESTALE { // the branch has been submitted as it is
+		return err
+	}
+	for _, path := range done[:len(done)-1] {
+		if offset < before.Size || l.fs.Truncate(path, before.Size) != nil {
+			l.fs.Fail(fmt.Errorf("change every name of a hard-linked file: %w", err))
+		}
+	}
+	return err
 }
 
 func (t *tree) link(dir *node, name string, n *node) {
@@ -92,10 +117,14 @@ func (t *tree) links(n *node) uint32 {
 	return uint32(1 + len(n.others))
 }
 
-func (t *tree) otherPaths(n *node) (paths []string) {
+func (t *tree) otherPaths(n *node) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, other := range n.others {
+	return t.pathsOf(n.others)
+}
+
+func (t *tree) pathsOf(names []link) (paths []string) {
+	for _, other := range names {
 		if dir, removed := t.locate(other.dir); !removed {
 			paths = append(paths, keys.Child(dir, other.name))
 		}
@@ -103,34 +132,88 @@ func (t *tree) otherPaths(n *node) (paths []string) {
 	return paths
 }
 
-// unlinkChanged takes the names at and under some paths from their nodes, where those have others.
-// It returns the paths, with those of the names added.
-func (t *tree) unlinkChanged(changed []string) []string {
-	if !t.hasLinks.Load() {
+// unlinkChanged separates the names that have changed from the others of their nodes. Under a directory that has
+// changed, those are only the ones that have gone with it. It returns the paths, with those of the names added.
+func (m *Mount) unlinkChanged(changed []string, mayBeOpen bool) []string {
+	if !m.nodes.hasLinks.Load() {
 		return changed
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var visit func(dir *node, name, path string)
-	visit = func(dir *node, name, path string) {
-		n := dir.children[name]
-		if n == nil {
-			return
-		}
-		for child := range n.children {
-			visit(n, child, keys.Child(path, child))
-		}
-		if len(n.others) > 0 {
-			dir.detach(name)
-			changed = append(changed, path)
-		}
+	isChanged := map[string]bool{}
+	for _, path := range changed {
+		isChanged[path] = true
 	}
-	for _, path := range slices.Clone(changed) {
-		if dir := t.find(keys.Parent(path)); dir != nil && path != "" {
-			visit(dir, path[strings.LastIndexByte(path, '/')+1:], path)
+	for n, paths := range m.nodes.linkedUnder(isChanged) {
+		staying := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return isChanged[path] || !m.fs.HasFile(path) })
+		if len(staying) == len(paths) {
+			continue
+		}
+		// The kernel does not say by which name a descriptor was opened. Its writes must not go to scratch alone.
+		if mayBeOpen {
+			if landing := m.landingAmong(slices.Concat(staying, paths)); !slices.Contains(staying, landing) {
+				m.nodes.separate(n, staying...)
+				staying = []string{landing}
+			}
+		}
+		for _, path := range paths {
+			if !slices.Contains(staying, path) {
+				m.nodes.separate(n, path)
+				changed = append(changed, path)
+			}
 		}
 	}
 	return changed
+}
+
+// landingAmong returns the first of some paths that is not scratch, or else the first.
+func (m *Mount) landingAmong(paths []string) string {
+	scratch, _ := m.fs.Branch.ScratchAmong(slices.Clone(paths)) // after an error, nothing can land
+	return paths[max(0, slices.IndexFunc(paths, func(path string) bool { return !slices.Contains(scratch, path) }))]
+}
+
+// linkedUnder returns all the paths of each node that has several, if one is at or under some.
+func (t *tree) linkedUnder(tops map[string]bool) map[*node][]string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	linked := map[*node][]string{}
+	var visit func(n *node)
+	visit = func(n *node) {
+		for _, child := range n.children {
+			visit(child)
+		}
+		if len(n.others) > 0 && linked[n] == nil {
+			linked[n] = t.pathsOf(append([]link{{n.parent, n.name}}, n.others...))
+		}
+	}
+	for path := range tops {
+		if n := t.find(path); n != nil && path != "" {
+			visit(n)
+		}
+	}
+	return linked
+}
+
+// separate takes some names from a node, if it has them. Several stay linked to each other.
+func (t *tree) separate(n *node, paths ...string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, at := range paths {
+		if t.find(at) == n {
+			t.find(keys.Parent(at)).detach(path.Base(at))
+		}
+	}
+	if len(paths) > 1 {
+		t.linkAll(paths, n.kind)
+	}
+}
+
+// linkAll gives some names one node, which the kernel need not know yet.
+func (t *tree) linkAll(paths []string, kind uint32) {
+	n := t.child(t.directory(keys.Parent(paths[0])), path.Base(paths[0]), kind)
+	n.seen = true // or it might be given the cached inode of one of its names
+	for _, other := range paths[1:] {
+		t.directory(keys.Parent(other)).attach(path.Base(other), n)
+	}
+	t.hasLinks.Store(true)
 }
 
 func (n *node) addName(dir *node, name string) {

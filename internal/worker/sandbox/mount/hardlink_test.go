@@ -14,6 +14,7 @@ func TestLinksFIFOsAndModes(t *testing.T) {
 		{`echo 1 >n; ln n h; rm n; echo 2 >>h; stat -c %h h; t read h`, "1 1 2", "h"},
 		{`ln a h; t write h own; echo; echo 2 >>h; cat a h; t read a`, "alpha own 2 alpha", "h"},
 		{`ln d/b h; t rename d x; echo 2 >>h; cat x/b; t read h`, "beta beta 2", "d/b d/e/c h x/b x/e/c"},
+		{`echo h >.gitignore; exec 3>>a; ln a h; t write a own; echo; echo 2 >&3; t read a; cat h`, "own 2 alpha", ".gitignore a"},
 		{`mkfifo p; chmod 600 p; mv p q; echo sent >q & cat q; stat -c %A q; ls`, "sent prw------- a d q", ""},
 		{`mkfifo p; t write p text; test -f p; cat p`, "text", "p"},
 		{`mkfifo p; mv p a 2>/dev/null || echo no; rm a; mkfifo a 2>/dev/null || echo no`, "no no", "a"},

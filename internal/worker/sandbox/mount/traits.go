@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"path"
-
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -13,6 +11,9 @@ var _ branch.TraitKeeper = (*Mount)(nil)
 
 // Traits returns the hard links and the modes of directories.
 func (m *Mount) Traits() *pb.MountTraits {
+	if !m.nodes.hasLinks.Load() && !m.nodes.hasModes.Load() {
+		return nil
+	}
 	m.nodes.mu.Lock()
 	defer m.nodes.mu.Unlock()
 	traits, linked := &pb.MountTraits{Toggled: map[string]uint32{}}, map[*node]*pb.MountTraits_Linked{}
@@ -43,15 +44,10 @@ func (m *Mount) SetTraits(traits *pb.MountTraits) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		for dir, toggled := range traits.GetToggled() {
-			t.directory(dir).toggled.Store(toggled)
+			t.toggle(t.directory(dir), toggled)
 		}
 		for _, file := range traits.GetLinked() {
-			n := t.child(t.directory(keys.Parent(file.Paths[0])), path.Base(file.Paths[0]), file.Kind)
-			n.seen = true // or it might be given the cached inode of one of its names
-			for _, other := range file.Paths[1:] {
-				t.directory(keys.Parent(other)).attach(path.Base(other), n)
-			}
-			t.hasLinks.Store(true)
+			t.linkAll(file.Paths, file.Kind)
 		}
 	})
 }

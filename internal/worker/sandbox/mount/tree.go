@@ -19,8 +19,8 @@ type tree struct {
 	root   *node
 	byID   map[uint64]*node // by kernelID
 	lastID uint64
-	// hasLinks is set once any node has had several names.
-	hasLinks atomic.Bool
+	// hasLinks is set once any node has had several names, and hasModes once a directory has had a mode of its own.
+	hasLinks, hasModes atomic.Bool
 	// generation is that of every node but the root.
 	generation uint64
 	// earned counts the directories that may be fetched ahead at their first lookup.

@@ -1,0 +1,144 @@
+package branch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// An arrival times the files that one rebase found changed. The branch may have built something from what they were,
+// so they come after its writes. The rivals' other files stay before those, since they were built without them.
+type arrival struct {
+	*filetime.Arrival
+	// whole says that the branch had no writes, so that it times all the rivals' files.
+	whole bool
+}
+
+func (b *Branch) arrive(seen, head uint64, whole bool) {
+	b.nextTime() // no write may move past it
+	b.space.names += entryBytes
+	b.times.arrivals = append(b.times.arrivals, arrival{b.times.Arrive(b.world.Now().UnixNano(), seen, head), whole})
+}
+
+// storedTime returns a time for a committed file that has not been shown.
+func (b *Branch) storedTime(path string, stored *pb.Entry) int64 {
+	if arrivals := b.times.arrivals; len(arrivals) > 0 && stored.GetVersion() > arrivals[0].Seen {
+		updated := b.isUpdated(path)
+		for _, a := range slices.Backward(arrivals) {
+			if stored.Version > a.Seen && (a.whole || updated) {
+				return a.Committed(stored.Version, stored.MtimeNs)
+			}
+		}
+	}
+	return b.times.Committed(stored.GetVersion(), stored.GetMtimeNs())
+}
+
+func (b *Branch) isUpdated(path string) bool {
+	for ; path != ""; path = keys.Parent(path) {
+		if e := b.paths[path]; e != nil && e.updated {
+			return true
+		}
+	}
+	return false
+}
+
+// An ownWrite is what the branch had done at a path before a rebase. Its file is nil for a removal.
+type ownWrite struct {
+	entry *entry
+	file  *file
+	ns    int64
+}
+
+func (w ownWrite) isDropped() bool { return !w.entry.changed }
+func (w ownWrite) isMerged() bool  { return w.isKept() && w.entry.file != w.file }
+func (w ownWrite) isKept() bool    { return w.entry.changed && w.entry.file != nil }
+
+// timing runs moveFiles, and puts what that changes in the order of files.
+func (r *rebase) timing(moveFiles func() error) error {
+	if len(r.changed) == 0 || r.times.IsCheckout() {
+		return moveFiles()
+	}
+	writes := r.ownWrites()
+	if err := r.markUpdated(); err != nil {
+		return err
+	}
+	if err := moveFiles(); err != nil {
+		return err
+	}
+	// Where a write was dropped, the rival's file may be a source, and must then be newer than the later writes. Or it may
+	// be an output, and must be older than the sources that the rival changed, which were written before it if at all.
+	followed := false
+	for _, w := range slices.Backward(writes) {
+		if w.isDropped() {
+			if w.entry.updated = false; followed {
+				w.entry.shownNs = r.nextTime()
+			}
+		}
+		followed = followed || w.isKept()
+	}
+	for _, w := range writes {
+		if w.isMerged() {
+			r.stamp(w.entry.file)
+		}
+	}
+	r.arrive(r.seen, r.head, !followed)
+	return nil
+}
+
+// ownWrites returns them from first to last.
+func (b *Branch) ownWrites() (writes []ownWrite) {
+	for _, e := range b.entries {
+		switch {
+		case !e.changed || gitignore.InGitDir(e.path):
+		case e.file != nil && e.file.ownTime:
+			writes = append(writes, ownWrite{e, e.file, b.placeOf(e.file)})
+		case e.file == nil && e.wasFile():
+			writes = append(writes, ownWrite{e, nil, e.removedNs})
+		}
+	}
+	slices.SortStableFunc(writes, func(x, y ownWrite) int { return cmp.Compare(x.ns, y.ns) })
+	return writes
+}
+
+// markUpdated marks whatever has made a lookup, a listing or a search stale.
+func (r *rebase) markUpdated() error {
+	var paths []string
+	for _, e := range r.entries {
+		if c := r.files[e.path]; c != nil && (e.base.GetKind() != pb.Entry_DIRECTORY || c.after.stored.Kind != pb.Entry_DIRECTORY) {
+			e.updated = true
+		}
+		if !e.namesRead || r.changedAt[keys.Names(e.path)] == 0 {
+			continue
+		}
+		listing, err := r.after.List(r.ctx, e.path, false)
+		if err != nil {
+			return r.fail(err)
+		}
+		kinds := make(map[string]pb.Entry_Kind, len(e.listing))
+		for _, old := range e.listing {
+			kinds[old.Name] = old.Kind
+		}
+		for _, listed := range listing {
+			if kind, found := kinds[listed.Name]; !found || kind != listed.Kind {
+				paths = append(paths, keys.Child(e.path, listed.Name))
+			}
+		}
+	}
+	for _, s := range r.searches {
+		paths = append(paths, s.Differing()...)
+	}
+	for _, path := range paths {
+		if !r.rules.CanSee(path) {
+			continue
+		}
+		if err := r.checkRoom(); err != nil {
+			return err
+		}
+		r.entryAt(path).updated = true
+	}
+	return nil
+}

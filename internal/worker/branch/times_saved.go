@@ -1,0 +1,102 @@
+package branch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// farAhead is beyond the time of any write. A date that is further in the future is loaded as it is.
+const farAhead = 5 * time.Minute
+
+func (b *Branch) saveTimes(saved *pb.SavedBranch) {
+	saved.OwnTimesNs = b.times.OwnTimes()
+	for _, a := range b.times.arrivals {
+		saved.Arrivals = append(saved.Arrivals, &pb.SavedArrival{
+			Seen: a.Seen, Head: a.Head, FirstNs: a.First, LastNs: a.Last, Whole: a.whole,
+		})
+	}
+}
+
+// A savedTime is the time that something had in a saved branch: an arrival, the committed file at an entry, or a file
+// of the branch's own. That has two if it has a date.
+type savedTime struct {
+	ns      int64
+	arrival *pb.SavedArrival
+	entry   *entry
+	file    *file
+	isDate  bool
+}
+
+// loadTimes gives the files new times in their saved order, as if the branch's writes were made again now.
+func (b *Branch) loadTimes(saved *pb.SavedBranch) {
+	all, ownFrom := b.savedTimes(saved)
+	slices.SortStableFunc(all, func(x, y savedTime) int { return cmp.Compare(x.ns, y.ns) })
+	var was, is int64 // the last time, in the saved branch and in this one
+	for _, t := range all {
+		isOwn := t.ns >= ownFrom
+		switch {
+		case t.arrival != nil:
+			b.arrive(t.arrival.Seen, t.arrival.Head, t.arrival.Whole)
+			ownFrom, is = t.arrival.LastNs+1, b.times.arrivals[len(b.times.arrivals)-1].First
+		case t.entry != nil && isOwn:
+			is = b.nextTime()
+			t.entry.shownNs = is
+		case t.entry != nil && !t.entry.wasFile():
+			continue
+		case t.entry != nil:
+			is = b.committedTime(t.entry)
+		case t.ns == was:
+		case !isOwn && t.ns == b.times.Renamed(was):
+			is = b.times.Renamed(is)
+		case !isOwn && t.ns >= saved.OwnTimesNs && len(b.times.arrivals) > 0: // it is in the last arrival
+		case !isOwn, t.isDate && t.ns > b.world.Now().Add(farAhead).UnixNano():
+			is = t.ns
+		case t.isDate || !t.file.ownTime:
+			is = b.nextTime()
+		default:
+			date := t.file.mtimeNs
+			b.stamp(t.file)
+			is = b.placeOf(t.file)
+			t.file.mtimeNs = date
+		}
+		if was = t.ns; t.isDate {
+			t.file.mtimeNs = is
+		} else if t.file != nil {
+			t.file.writtenNs = is
+		}
+	}
+}
+
+// savedTimes lists those of arrivals, entries and files, in that order. The branch's own begin at ownFrom.
+func (b *Branch) savedTimes(saved *pb.SavedBranch) (all []savedTime, ownFrom int64) {
+	// Release 0.4 saved only the order of revisions, and whether a time had been shown.
+	const unknown = math.MaxInt64 / 2
+	for _, a := range saved.Arrivals {
+		all = append(all, savedTime{ns: a.FirstNs, arrival: a})
+	}
+	var files []savedTime
+	for _, s := range saved.Entries {
+		e := b.paths[s.Path]
+		if s.Updated && len(saved.Arrivals) == 0 {
+			all = append(all, savedTime{ns: math.MaxInt64, entry: e})
+		} else if s.TimeShown {
+			all = append(all, savedTime{ns: cmp.Or(s.ShownNs, s.Base.GetMtimeNs()), entry: e})
+		}
+		switch f := s.File; {
+		case f == nil:
+		case f.WrittenNs == 0 && !f.OwnTime && f.MtimeNs != 0:
+			files = append(files, savedTime{ns: f.MtimeNs, file: e.file})
+		case f.WrittenNs == 0:
+			files = append(files, savedTime{ns: unknown + int64(f.Revision), file: e.file})
+		default:
+			if files = append(files, savedTime{ns: f.WrittenNs, file: e.file}); f.MtimeNs != 0 {
+				files = append(files, savedTime{ns: f.MtimeNs, file: e.file, isDate: true})
+			}
+		}
+	}
+	return append(all, files...), cmp.Or(saved.OwnTimesNs, unknown)
+}

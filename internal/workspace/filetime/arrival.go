@@ -1,0 +1,33 @@
+package filetime
+
+import "time"
+
+// arrivalRoom holds the times of all the files of an Arrival.
+const arrivalRoom = int64(time.Millisecond)
+
+// An Arrival gives times to files that came into a branch while it was at work. They are newer than its writes so
+// far, older than those to come, and in the order of their commits, whichever is looked at first.
+type Arrival struct {
+	// The branch moved from Seen to Head, and the times lie between First and Last.
+	Seen, Head  uint64
+	First, Last int64
+
+	view View
+}
+
+// Arrive sets times aside for the commits after seen.
+func (v *View) Arrive(now int64, seen, head uint64) *Arrival {
+	if v.firstWrite == 0 {
+		v.Write(now, head)
+	}
+	first := max(v.latest+Step, now+v.lead-arrivalRoom)
+	v.latest = first + arrivalRoom
+	a := &Arrival{seen, head, first, v.latest, View{firstWrite: v.latest, writtenAt: head}}
+	a.view.spans.Set(seen, span{first: first, last: first})
+	return a
+}
+
+// Committed is View.Committed, for a version after Seen.
+func (a *Arrival) Committed(version uint64, storedNs int64) int64 {
+	return a.view.Committed(version, storedNs)
+}
