@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
@@ -17,14 +15,13 @@ const cachingMakefile = `/cache/out: $(wildcard *.src)
 func TestNoCacheChangesAChecksVerdict(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("Makefile", cachingMakefile, "a.src", "needed\n", "b.src", "b\n", "header", "h\n")
-	c.ok("tenant", "set", "default", "--required-check", "ls /cache; test ! -e /cache/poison && sh -c \"$(cat extra)\" && make")
-	// These come first, since a layer is dropped anyway while another is being passed on.
+	c.ok("tenant", "set", "default", "--required-check", `test -z "$(ls -A /cache)" && sh -c "$(cat extra)" && make`)
 	ended(t, c.run("echo 'touch /cache/poison; false' >extra"), api.Aborted, api.ReasonCheckFailed)
 	c.sh("echo 'touch /cache/poison' >extra", "--dry-run")
 	slow := c.open()
 	slow.exec("echo broken >b.src")
 	c.sh("touch /cache/poison extra")
-	eventually(t, "the check is warm", func() bool { return strings.Contains(c.sh("echo >>notes"), "out") })
+	c.sh("echo >>notes")
 
 	ended(t, slow.commit(1), api.Aborted, api.ReasonCheckFailed)
 	for _, script := range []string{"echo broken >header", "rm a.src", "echo 'touch /cache/poison; false' >extra"} {
@@ -34,28 +31,12 @@ func TestNoCacheChangesAChecksVerdict(t *testing.T) {
 	c.sh("echo more >notes")
 }
 
-func TestACheckRepeatsNoGoTestsVerdict(t *testing.T) {
+func TestACheckHasNoFileInTheFuture(t *testing.T) {
 	c := up(t, "--workers", "1")
-	// A compiler is too slow to run from an empty cache here, so this shows only that the results are expired.
-	c.ok("tenant", "set", "default", "--required-check", "mkdir -p $GOCACHE; cat $GOCACHE/testexpire.txt; true")
-	c.sh("echo 1 >f")
-	eventually(t, "a check finds the results expired", func() bool {
-		return regexp.MustCompile(`^\d{19}\n$`).MatchString(c.sh("echo 2 >>f"))
-	})
-}
-
-// Python's bytecode knows a source by its size and whole second, as this check does.
-func TestACheckSharesNoSecondWithItsCacheAndHasNoFileInTheFuture(t *testing.T) {
-	c := up(t, "--workers", "1")
-	c.ok("tenant", "set", "default", "--required-check", `
-		test "$(stat -c %Y f)" -le "$(date -d '+0.01 seconds' +%s)" || { echo f is in the future; exit 1; }
-		test ! -e /cache/$(stat -c %Y f) || { echo the cache has this second; exit 1; }
-		ls /cache | wc -l; touch /cache/$(stat -c %Y f)`)
-	rewrites := 0
-	eventually(t, "checks are warm", func() bool {
-		rewrites++
-		return c.sh(fmt.Sprintf("echo %05d >f", rewrites)) != "0\n" && rewrites > 5
-	})
+	c.ok("tenant", "set", "default", "--required-check", `test "$(stat -c %Y f)" -le "$(date -d '+0.01 seconds' +%s)"`)
+	for rewrite := range 6 {
+		c.sh(fmt.Sprintf("echo %05d >f", rewrite))
+	}
 }
 
 func TestTheCacheHasItsTenantsSize(t *testing.T) {

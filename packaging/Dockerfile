@@ -5,6 +5,6 @@ ARG BASE=python:3.13-bookworm
 FROM $BASE
 COPY branchyard /usr/local/bin/branchyard
 VOLUME /var/lib/branchyard
-# `doctor` tries an overlay in the temporary folder, which cannot be done on the container's own.
+# `doctor` tries its sandboxes in the temporary folder, which should be on a worker's file system.
 ENV TMPDIR=/var/lib/branchyard
 ENTRYPOINT ["/usr/local/bin/branchyard"]

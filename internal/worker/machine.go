@@ -7,7 +7,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -15,10 +14,8 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/meter"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/agentserver"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/egress"
-	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
@@ -58,9 +55,8 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		Limits: c.Limits, ScratchChecked: c.ScratchChecked,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
-	command.Layer, _ = c.Cache.(*buildcache.Layer)
 	if check, ok := c.Socket.(lifecycle.CheckSocket); ok {
-		command.Refused = check.Refused
+		command.Refused, command.ColdCache = check.Refused, true
 	}
 	if c.Image != "" {
 		release, err := m.useImage(ctx, c.Image, command)
@@ -100,11 +96,6 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 // afterFuncOnTick lets the samples of sleeping sandboxes share the wake-up of admission's tick.
 func afterFuncOnTick(wait time.Duration, do func()) (stop func() bool) {
 	return time.AfterFunc(sleep.OnBeat(wait, admission.TickInterval), do).Stop
-}
-
-func (m machine) NewCheckCache(tenant *api.Tenant, imageName, key string) (lifecycle.CheckCache, error) {
-	named, _ := image.Find(m.link.Config().Images, imageName, tenant.Name) // the check will say if it is missing
-	return m.runner.Caches().NewLayer(tenant.Name, tenant.CacheBytes, key+named.GetDigest())
 }
 
 // cannotStart marks an error as lifecycle.ErrCannotStart, and keeps its words.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -58,8 +57,8 @@ type Command struct {
 	Limits   Limits
 	// CacheBytes bounds the build cache. Zero means the default.
 	CacheBytes uint64
-	// Layer, if set, is mounted in place of the cache that the tenant's agents share.
-	Layer *buildcache.Layer
+	// ColdCache gives it an empty cache of its own, in place of the one that the tenant's agents share.
+	ColdCache bool
 }
 
 // A Probe samples a running command. Without cgroups it finds one that sleeps and holds nothing.

@@ -27,7 +27,6 @@ const (
 	CheckSandbox = "sandbox"
 	CheckMount   = "workspace mount"
 	CheckPause   = "pausing"
-	CheckOverlay = "caches for checks"
 	CheckCgroups = "cgroups"
 	CheckVolumes = "scratch on disk"
 )
@@ -38,7 +37,6 @@ func Doctor(context.Context) []Check {
 		newCheck(CheckSandbox, true, trySandbox(nil, nil)),
 		newCheck(CheckMount, false, trySandbox(withMount, nil)),
 		newCheck(CheckPause, false, trySandbox(nil, tryPause)),
-		newCheck(CheckOverlay, false, trySandbox(withOverlay, nil)),
 		newCheck(CheckCgroups, false, tryCgroups()),
 		newCheck(CheckVolumes, false, trySandbox(needVolumes, nil)),
 	}
@@ -59,20 +57,13 @@ func withMount(_ *Runner, s *shape) error {
 
 func needVolumes(r *Runner, _ *shape) error { return r.disk.Unavailable() }
 
-func withOverlay(r *Runner, s *shape) (err error) {
-	if s.layer, err = r.caches.NewLayer("", 0, ""); err == nil {
-		s.layer.Lower, err = r.caches.Shared("")
-	}
-	return err
-}
-
 // trySandbox makes a sandbox of a shape that adjust has changed, and passes its init to inspect. Either may be nil.
 func trySandbox(adjust func(*Runner, *shape) error, inspect func(init int) error) error {
 	dir, err := os.MkdirTemp("", "branchyard-doctor-")
 	if err != nil {
 		return err
 	}
-	defer buildcache.Remove(dir) //nolint:errcheck // it is a temporary folder, with one that the overlay has closed
+	defer buildcache.Remove(dir) //nolint:errcheck // it is a temporary folder
 	runner, err := NewRunner(Options{Dir: dir, NoCgroups: true, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err

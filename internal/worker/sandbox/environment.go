@@ -2,6 +2,8 @@ package sandbox
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -49,11 +51,12 @@ var proxyEnvironment = []string{
 func goCacheEnvironment(command *Command) []string {
 	const shared = confine.Cache + "/" + buildcache.GoBuild
 	setsProgram := func(pair string) bool { return strings.HasPrefix(pair, "GOCACHEPROG=") }
-	direct := buildcache.PrivateGoCache
-	if command.Layer != nil || slices.ContainsFunc(command.Env, setsProgram) {
-		direct = shared
+	if command.ColdCache || slices.ContainsFunc(command.Env, setsProgram) {
+		return []string{"GOCACHE=" + shared, "GOCACHEPROG="}
 	}
-	return []string{"GOCACHE=" + direct, "GOCACHEPROG=" + confine.GoCacheProgram + " " + shared + " " + rand.Text()}
+	// Go knows its compiler only by its version. An image's folder is named after its digest.
+	program := fmt.Sprintf("%s %s %s %x", confine.GoCacheProgram, shared, rand.Text(), sha256.Sum256([]byte(command.Rootfs)))
+	return []string{"GOCACHE=" + buildcache.PrivateGoCache, "GOCACHEPROG=" + program}
 }
 
 // javaProxyOptions say the same to the JVM, which reads no variable about proxies. The last is for Maven 3.9 and later.

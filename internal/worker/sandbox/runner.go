@@ -67,7 +67,7 @@ type Runner struct {
 func NewRunner(options Options) (*Runner, error) {
 	r := &Runner{log: cmp.Or(options.Log, slog.Default()), groups: &cgroup.Tree{}}
 	var err error
-	r.caches, err = buildcache.Open(filepath.Join(options.Dir, "caches"), r.log)
+	r.caches, err = buildcache.Open(filepath.Join(options.Dir, "caches"))
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,16 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(r.ctx, func() { cancel(nil) })()
-	s, leaveCache, err := r.acquire(ctx, command, &buildcache.User{Stop: cancel})
+	shape, user := shapeOf(command), &buildcache.User{Stop: cancel}
+	if command.ColdCache {
+		path, discard, err := r.caches.Private(command.Tenant, command.CacheBytes, user)
+		if err != nil {
+			return Result{}, err
+		}
+		defer discard()
+		shape.ownCache = path
+	}
+	s, leaveCache, err := r.acquire(ctx, shape, command, user)
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return killed, nil
@@ -147,15 +156,12 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if result.Killed && errors.Is(cause, tempdisk.ErrFull) {
 		result.ScratchFull = cause
 	}
-	go r.release(s, result.CPU, err == nil && !result.OutOfMemory && result.ScratchFull == nil && command.Layer == nil)
+	go r.release(s, result.CPU, err == nil && !result.OutOfMemory && result.ScratchFull == nil && !command.ColdCache)
 	if result.Killed && errors.Is(cause, buildcache.ErrFull) {
 		return result, cause
 	}
 	return result, err
 }
-
-// Caches returns the tenants' build caches.
-func (r *Runner) Caches() *buildcache.Caches { return r.caches }
 
 // Groups returns the tenants' CPU groups, for weights and usage.
 func (r *Runner) Groups() *cgroup.Tree { return r.groups }
@@ -169,13 +175,12 @@ func (r *Runner) Close() error {
 	r.pool.busy.Wait()
 	r.pool.evict(func(*sandbox) bool { return true })
 	r.launcher.stop()
-	r.caches.Close()
 	r.disk.Close()
 	return r.groups.Close()
 }
 
 // acquire returns a sandbox that is ready for a command. The caller must release it, and call leaveCache.
-func (r *Runner) acquire(ctx context.Context, command *Command, user *buildcache.User) (*sandbox, func(), error) {
+func (r *Runner) acquire(ctx context.Context, shape shape, command *Command, user *buildcache.User) (*sandbox, func(), error) {
 	r.mu.Lock()
 	if r.ctx.Err() != nil {
 		r.mu.Unlock()
@@ -184,7 +189,7 @@ func (r *Runner) acquire(ctx context.Context, command *Command, user *buildcache
 	r.pool.busy.Add(1)
 	r.mu.Unlock()
 	for {
-		s, err := r.pool.take(ctx, shapeOf(command), int(max(1, command.Weight)))
+		s, err := r.pool.take(ctx, shape, int(max(1, command.Weight)))
 		if errors.Is(err, syscall.EMFILE) && sleep.For(ctx, acceptPause) {
 			continue // others' connections have the descriptors for now
 		} else if err != nil {
@@ -203,8 +208,7 @@ func (r *Runner) useCache(s *sandbox, command *Command, user *buildcache.User) (
 	if !s.alive() {
 		return nil
 	}
-	if command.Layer != nil {
-		command.Layer.Use(user)
+	if command.ColdCache {
 		return func() {}
 	}
 	return r.caches.Use(command.Tenant, command.CacheBytes, s.cache, user)

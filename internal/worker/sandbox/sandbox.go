@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
@@ -26,14 +25,14 @@ type shape struct {
 	tenant, rootfs, imagePath string
 	limits                    Limits
 	mount, proxy, isImage     bool
-	// layer is set for a sandbox that serves one check.
-	layer *buildcache.Layer
+	// ownCache is a folder, if the sandbox serves one command with a cold cache.
+	ownCache string
 }
 
 func shapeOf(command *Command) shape {
 	return shape{
 		tenant: command.Tenant, rootfs: command.Rootfs, mount: command.Branch != nil, proxy: command.Proxy != nil,
-		layer: command.Layer, isImage: command.IsImage, imagePath: imagePath(command.ImageEnv),
+		isImage: command.IsImage, imagePath: imagePath(command.ImageEnv),
 		limits: command.Limits.OrDefaults(),
 	}
 }
@@ -93,8 +92,8 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 			return nil, fmt.Errorf("the tenant's root file system: %w", err)
 		}
 	}
-	if layer := shape.layer; layer != nil {
-		setup.Cache, setup.CacheLower, setup.CacheWork = layer.Upper, layer.Lower, layer.Work
+	if shape.ownCache != "" {
+		setup.Cache = shape.ownCache
 	} else if setup.Cache, err = r.caches.Shared(shape.tenant); err != nil {
 		return nil, err
 	}

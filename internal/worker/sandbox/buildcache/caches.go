@@ -1,10 +1,10 @@
 // Package buildcache keeps the folders that sandboxes have at /cache.
 //
-// A tenant's agents share one folder. Checks never see that. Each gets a private layer over what an earlier check of
-// the same command left, and only a check whose run lands passes its layer on.
+// A tenant's agents share one folder. A check gets an empty one, which is deleted after it: it runs the workspace's code,
+// so nothing that it leaves is known to be true.
 //
-// Nothing is ever removed from a folder that a program uses. To trim a cache or to add a layer, the files that stay are
-// hard-linked into a new folder, which later programs get. The old one is deleted when its last user has ended.
+// Nothing is ever removed from a folder that a program uses. To trim a cache, the files that stay are copied into a
+// new folder, which later programs get. The old one is deleted when its last user has ended.
 package buildcache
 
 import (
@@ -12,7 +12,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -34,11 +33,6 @@ const temporary = "tmp"
 type Caches struct {
 	// Dir is absolute, and has no symbolic links.
 	Dir string
-	log *slog.Logger
-	// layered is false if the file system cannot hold an overlay's upper layer. Every check then starts empty.
-	layered bool
-	// publishing counts the layers that are being passed on.
-	publishing sync.WaitGroup
 
 	mu      sync.Mutex
 	tenants map[string]*tenant
@@ -49,9 +43,8 @@ type Caches struct {
 type tenant struct {
 	limit  int64
 	shared *folder
-	// detached has the folders that only live programs write to: former shared ones, and the layers of checks.
+	// detached has the folders that only live programs write to: former shared ones, and private ones.
 	detached map[*folder]bool
-	checks   map[string]*lineage
 	schedule schedule
 }
 
@@ -70,7 +63,7 @@ type User struct {
 }
 
 // Open returns the caches in a folder of the worker's own.
-func Open(dir string, log *slog.Logger) (*Caches, error) {
+func Open(dir string) (*Caches, error) {
 	if err := os.MkdirAll(filepath.Join(dir, temporary), 0o700); err != nil {
 		return nil, err
 	}
@@ -81,14 +74,7 @@ func Open(dir string, log *slog.Logger) (*Caches, error) {
 	if err != nil {
 		return nil, err
 	}
-	var disk unix.Statfs_t
-	if err := unix.Statfs(dir, &disk); err != nil {
-		return nil, os.NewSyscallError("statfs", err)
-	}
-	c := &Caches{Dir: dir, log: log, layered: holdsLayers(&disk), tenants: map[string]*tenant{}}
-	if !c.layered {
-		log.Warn("checks build with an empty cache, since the worker's folder is not on a local file system", "dir", dir)
-	}
+	c := &Caches{Dir: dir, tenants: map[string]*tenant{}}
 	left, err := os.ReadDir(filepath.Join(dir, temporary))
 	for _, entry := range left {
 		c.unused = append(c.unused, filepath.Join(dir, temporary, entry.Name()))
@@ -96,22 +82,11 @@ func Open(dir string, log *slog.Logger) (*Caches, error) {
 	return c, err
 }
 
-func holdsLayers(disk *unix.Statfs_t) bool {
-	switch uint32(disk.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
-		return true
-	}
-	return false
-}
-
-// Close waits for the work that is under way.
-func (c *Caches) Close() { c.publishing.Wait() }
-
 // tenant returns a tenant's state, with its limit brought up to date. The caller holds the lock.
 func (c *Caches) tenant(name string, limit uint64) *tenant {
 	t := c.tenants[name]
 	if t == nil {
-		t = &tenant{detached: map[*folder]bool{}, checks: map[string]*lineage{}}
+		t = &tenant{detached: map[*folder]bool{}}
 		c.tenants[name] = t
 	}
 	t.limit = int64(min(cmp.Or(limit, limits.DefaultCacheBytes), 1<<56))
@@ -131,6 +106,24 @@ func (c *Caches) Shared(tenant string) (string, error) {
 	defer c.mu.Unlock()
 	path := c.sharedPath(tenant)
 	return path, MakeForAgents(path)
+}
+
+// Private returns an empty folder for one program. It is deleted once discard has been called.
+func (c *Caches) Private(tenant string, limit uint64, user *User) (path string, discard func(), err error) {
+	path = c.temporaryPath()
+	if err := MakeForAgents(path); err != nil {
+		return "", nil, errors.Join(err, Remove(path))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t, f := c.tenant(tenant, limit), &folder{path: path, users: map[*User]bool{user: true}}
+	t.detached[f] = true
+	return path, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(t.detached, f)
+		c.unused = append(c.unused, path)
+	}, nil
 }
 
 // MakeForAgents makes a folder that sandboxes' programs own.

@@ -3,7 +3,6 @@ package buildcache
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -33,7 +32,7 @@ func (f *fixture) must(err error) {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, now: time.Now()}
 	var err error
-	f.Caches, err = Open(t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil)))
+	f.Caches, err = Open(t.TempDir())
 	f.must(err)
 	f.shared, err = f.Shared("test")
 	f.must(err)
@@ -202,18 +201,36 @@ func TestAReplacedFolderLastsAsLongAsItsUsers(t *testing.T) {
 	}
 }
 
-func TestTheCachesOfATenantsChecksShareOneLimit(t *testing.T) {
+func TestATrimmedCacheSharesNoFileWithTheOldOne(t *testing.T) {
 	f := newFixture(t)
-	f.layered = true // nothing is mounted
-	for _, key := range []string{"a", "b", "a", "c"} {
-		layer, err := f.NewLayer("test", limit, key)
-		f.must(err)
-		f.must(os.WriteFile(filepath.Join(layer.Upper, key), make([]byte, limit*2/5), 0o644))
-		layer.Close(true)
-		f.Close()
+	f.write("large", 2*limit>>10, 0)
+	f.write("tool/version", 1, 0)
+	f.write("sparse/holes", 1, 0)
+	f.must(os.Truncate(filepath.Join(f.shared, "sparse/holes"), 100*limit))
+	old, err := os.OpenFile(filepath.Join(f.shared, "tool/version"), os.O_WRONLY, 0)
+	f.must(err)
+	defer old.Close()
+	defer f.use(&User{Stop: func(error) {}})()
+	f.maintain()
+	f.must(old.Truncate(0))
+	if kept, err := os.ReadFile(filepath.Join(f.shared, "tool/version")); len(kept) != 1<<10 {
+		t.Errorf("the new cache has %d bytes (%v)", len(kept), err)
 	}
-	if f.maintain(); f.count("tmp/*") != 2 || f.count("tmp/*/[ac]") != 2 {
-		t.Errorf("%d folders are left, want those of a and c", f.count("tmp/*"))
+	f.keeps("sparse", 0, 0)
+}
+
+func TestAPrivateCacheIsBoundedAndThenDeleted(t *testing.T) {
+	f := newFixture(t)
+	var stopped error
+	path, discard, err := f.Private("test", limit, &User{Stop: func(why error) { stopped = why }})
+	f.must(err)
+	f.must(os.WriteFile(filepath.Join(path, "large"), make([]byte, 2*limit), 0o644))
+	if f.must(f.Caches.maintain(f.tenants["test"], f.now, lowDiskBytes-1)); !errors.Is(stopped, ErrFull) {
+		t.Errorf("on a full disk its user got %v", stopped)
+	}
+	discard()
+	if f.maintain(); f.count("tmp/*") != 0 {
+		t.Error("the folder outlived its user")
 	}
 }
 

@@ -3,6 +3,7 @@ package buildcache
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -21,16 +22,16 @@ import (
 const PrivateGoCache = "/tmp/.go-build"
 
 // GoProgramMain is what the go command in a sandbox starts as its GOCACHEPROG. It returns the exit code.
-// The arguments are the shared cache, and a word that belongs to the sandbox's current command alone.
+// The arguments are the shared cache, a word that belongs to the sandbox's current command alone, and one for its root.
 func GoProgramMain(args []string) int {
 	signal.Ignore(syscall.SIGINT, syscall.SIGQUIT) // the go command outlives these, and needs its cache until it exits
 	err := errors.New("only the go command runs this, as GOCACHEPROG says")
-	if len(args) == 2 {
-		dir := os.Getenv("GOCACHE") // an agent may choose another
-		if dir == PrivateGoCache || dir == "" {
-			dir = args[0]
+	if len(args) == 3 {
+		own, shared := cmp.Or(os.Getenv("GOCACHE"), PrivateGoCache), args[0]
+		if own != PrivateGoCache { // the agent has chosen another
+			shared = own
 		}
-		err = serveGo(dir, args[1], os.Stdin, os.Stdout)
+		err = serveGo(goFolder{dir: own, owner: args[1]}, goFolder{dir: shared, owner: args[2]}, os.Stdin, os.Stdout)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "branchyard: Go's build cache:", err)
@@ -58,16 +59,12 @@ type goResponse struct {
 	DiskPath      string     `json:",omitempty"`
 }
 
-// serveGo answers a go command from the cache in dir, until its requests end.
-func serveGo(dir, owner string, requests io.Reader, responses io.Writer) error {
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+// serveGo answers a go command, until its requests end.
+func serveGo(own, shared goFolder, requests io.Reader, responses io.Writer) error {
+	if err := errors.Join(own.open(), shared.open()); err != nil {
 		return err
 	}
-	disk, err := cache.Open(dir)
-	if err != nil {
-		return err
-	}
-	store := goStore{disk, owner}
+	store := goStore{own, shared}
 	in, out := bufio.NewReaderSize(requests, 64<<10), json.NewEncoder(responses)
 	response := goResponse{KnownCommands: []string{"get", "put", "close"}}
 	for {
@@ -80,11 +77,13 @@ func serveGo(dir, owner string, requests io.Reader, responses io.Writer) error {
 		} else if err != nil {
 			return err
 		}
+		var action cache.ActionID
+		copy(action[:], request.ActionID)
 		switch request.Command {
 		case "get":
-			response = store.get(request.ActionID)
+			response = store.get(action)
 		case "put":
-			response = store.put(request.ActionID, body)
+			response = store.put(action, body)
 		default:
 			response = goResponse{}
 		}
@@ -117,37 +116,51 @@ func nextLine(in *bufio.Reader) ([]byte, error) {
 	}
 }
 
-// A goStore is one command's view of Go's build cache. The command finds all that it stored itself. Of what others
-// stored, it finds only what cannot depend on a file that Go left out of the key.
-type goStore struct {
-	disk  *cache.Cache
-	owner string
+// A goFolder holds the entries of one owner, among others'.
+type goFolder struct {
+	*cache.Cache
+	dir, owner string
 }
 
-// everyone is the owner of the shared entries.
-const everyone = ""
-
-// keyOf never gives Go's own key, under which a go command without this program stores everything.
-func keyOf(action []byte, owner string) cache.ActionID {
-	return sha256.Sum256(append([]byte(owner+"\x00"), action...))
+func (f *goFolder) open() (err error) {
+	if err = os.MkdirAll(f.dir, 0o777); err == nil {
+		f.Cache, err = cache.Open(f.dir)
+	}
+	return err
 }
 
-func (s goStore) get(action []byte) goResponse {
-	for _, owner := range []string{s.owner, everyone} {
-		if path, entry, err := s.disk.GetFile(keyOf(action, owner)); err == nil {
+// key never gives Go's own, under which a go command without this program stores everything.
+func (f *goFolder) key(action cache.ActionID) cache.ActionID {
+	return sha256.Sum256(append([]byte(f.owner+"\x00"), action[:]...))
+}
+
+// A goStore is one command's view of Go's build cache. Only what keyCoversInputs is shared. The rest is the command's
+// own, and lies in GOCACHE, where `go clean` finds it.
+type goStore struct{ own, shared goFolder }
+
+func (s *goStore) get(action cache.ActionID) goResponse {
+	for _, f := range []*goFolder{&s.own, &s.shared} {
+		if path, entry, err := f.GetFile(f.key(action)); err == nil {
 			return goResponse{OutputID: entry.OutputID[:], Size: entry.Size, Time: &entry.Time, DiskPath: path}
 		}
 	}
 	return goResponse{Miss: true}
 }
 
-func (s goStore) put(action, body []byte) goResponse {
-	output, _, err := s.disk.PutNoVerify(keyOf(action, s.owner), bytes.NewReader(body))
-	if err == nil && !hidesIncludes(body) {
-		_, _, err = s.disk.PutNoVerify(keyOf(action, everyone), bytes.NewReader(body))
+func (s *goStore) put(action cache.ActionID, body []byte) goResponse {
+	f := &s.own
+	if keyCoversInputs(body) && s.share(cache.Subkey(action, "stdout")) { // what the compiler printed, which Go repeats
+		f = &s.shared
 	}
+	output, _, err := f.PutNoVerify(f.key(action), bytes.NewReader(body))
 	if err != nil {
 		return goResponse{Err: err.Error()}
 	}
-	return goResponse{DiskPath: s.disk.OutputFile(output)}
+	return goResponse{DiskPath: f.OutputFile(output)}
+}
+
+// share reports whether it could copy one of the command's own entries to the shared ones.
+func (s *goStore) share(action cache.ActionID) bool {
+	body, _, err := s.own.GetBytes(s.own.key(action))
+	return err == nil && s.shared.PutBytes(s.shared.key(action), body) == nil
 }

@@ -75,7 +75,7 @@ func (c *Caches) maintain(t *tenant, now time.Time, free int64) (err error) {
 	c.mu.Unlock()
 	if shared != nil && measureFolder(shared.path, limit).bytes > limit {
 		var trimmed string
-		trimmed, err = c.trim(shared.path, limit, now)
+		trimmed, err = c.trim(shared.path, min(limit, free/2), now) // the copy must not fill the disk
 		err = errors.Join(err, c.replaceShared(t, shared, trimmed))
 	}
 	c.boundDetached(detached, limit, free)

@@ -21,14 +21,14 @@ type usage struct {
 	// usedNs is when one of its files was last read or written, and read says whether any has been read.
 	usedNs int64
 	read   bool
-	// renamedNs is when a name was last added to one of its folders, or removed.
-	renamedNs int64
+	// changedNs is when one of its files was last written, or a name was added to one of its folders or removed.
+	changedNs int64
 }
 
 func (u *usage) add(other usage) {
 	*u = usage{
 		u.bytes + other.bytes, max(u.usedNs, other.usedNs), u.read || other.read,
-		max(u.renamedNs, other.renamedNs),
+		max(u.changedNs, other.changedNs),
 	}
 }
 
@@ -64,6 +64,9 @@ func measure(dir *os.Root, most int64, depth int) (total usage) {
 func measureEntry(dir *os.Root, info fs.FileInfo, most int64, depth int) usage {
 	stat := info.Sys().(*syscall.Stat_t)
 	own := usage{bytes: max(stat.Blocks*512, entryBytes)}
+	if info.ModTime().Before(time.Now()) { // a program may have set any other
+		own.changedNs = stat.Mtim.Nano()
+	}
 	if !info.IsDir() {
 		accessed, modified := stat.Atim.Nano(), stat.Mtim.Nano()
 		own.usedNs, own.read = max(accessed, modified), accessed > modified
@@ -75,9 +78,6 @@ func measureEntry(dir *os.Root, info fs.FileInfo, most int64, depth int) usage {
 	}
 	if depth == maxDepth {
 		return usage{bytes: most + 1}
-	}
-	if info.ModTime().Before(time.Now()) { // a program may have set any other
-		own.renamedNs = stat.Mtim.Nano()
 	}
 	child, err := openFolder(dir, info.Name())
 	if errors.Is(err, fs.ErrPermission) {

@@ -42,9 +42,9 @@ func (c *Caches) trim(path string, limit int64, now time.Time) (string, error) {
 	defer top.Close()
 	all := &part{}
 	(&divider{limit: limit}).divide(top, all, nil)
-	choose(all, limit-limit/4, now)
-	retries := maxRetries
-	return c.link(source{upper: top, selection: all, retries: &retries})
+	room := limit - limit/4
+	choose(all, room, now)
+	return c.copy(top, all, room)
 }
 
 type divider struct {

@@ -26,7 +26,7 @@ func (i *inheritance) openMounts(setup *Setup) error {
 			return err
 		}
 	}
-	fd, err := openCache(setup)
+	fd, err := cloneMount(setup.Cache, writable)
 	return add(Cache, fd, err)
 }
 

@@ -44,7 +44,6 @@ func StartLauncher(socket *os.File) (*os.Process, error) {
 	} else {
 		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: AgentID, HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: AgentID, HostID: os.Getegid(), Size: 1}}
-		// An overlay works on its layers with the rights of whoever mounted it, which takes the last two.
 		attributes.AmbientCaps = []uintptr{
 			unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT, unix.CAP_SYS_PTRACE, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER,
 		}

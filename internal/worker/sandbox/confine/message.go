@@ -22,8 +22,8 @@ type Setup struct {
 	IsImage bool
 	// SearchPath is where an image keeps its programs, as in PATH.
 	SearchPath string
-	// Cache takes the writes to /cache. If CacheLower is not empty, it is the upper layer of an overlay.
-	Cache, CacheLower, CacheWork string
+	// Cache is the folder at /cache.
+	Cache string
 	// Volume is a detached mount that holds VolumeFolders, or nil if TemporaryFolders are to be in memory.
 	Volume *os.File `json:"-"`
 	// PackagedSettings is a folder of files for /etc, or empty. It is the same for all of a launcher's sandboxes.
