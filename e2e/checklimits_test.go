@@ -12,7 +12,9 @@ func TestACheckThatMeetsALimitFails(t *testing.T) {
 	c.put(".gitignore", "big\n")
 	c.ok("tenant", "set", "default", "--max-processes", "40", "--scratch", "80MiB", "--memory", "128MiB")
 	for script, limit := range map[string]string{
-		"truncate -s 1073741825 big":                     "a file's size",
+		"truncate -s 1073741825 big": "a file's size",
+		`python3 -c 'import branchyard; branchyard.Branch().send("box", bytes(2 << 20))'`: "over a limit",
+
 		"head -c 90M /dev/zero >big":                     "files written",
 		"head -c 200M /dev/zero >/tmp/big":               "scratch space",
 		"head -c 90M /dev/zero >/dev/shm/big":            "scratch space",

@@ -54,3 +54,16 @@ func TestABranchThatLosesItsSupervisorAsItMovesKeepsItsScratch(t *testing.T) {
 	eventually(t, "the branch moves", func() bool { return c.workerOf(b.id).Name != from.Name })
 	c.prints("xxx", b.script("cat work /tmp/a ~/b")...)
 }
+
+func TestAnAgentThatLostAProcessCommitsOnlyIfItSubmits(t *testing.T) {
+	needCgroups(t)
+	needTrueSizes(t)
+	c := up(t, oneOfEach...)
+	c.ok("tenant", "set", "default", "--memory", "128MiB")
+	const pipeline = "dd if=/dev/zero count=1 bs=400M | wc -c >>size"
+	receipt := c.run(pipeline)
+	ended(t, receipt, api.Killed, api.ReasonMemoryLimit)
+	c.ok("apply", receipt.Id)
+	c.sh(pipeline + "; python3 -c 'import branchyard; branchyard.Branch().submit()'")
+	c.prints("0\n0\n", "cat", "size")
+}

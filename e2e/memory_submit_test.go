@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Submitting stands for exiting 0, so it too leaves the agent to judge a command that was killed.
+// Submitting leaves the agent to judge a command that was killed.
 func TestAnAgentThatLostAChildForMemoryIsToldAndMaySubmit(t *testing.T) {
 	needCgroups(t)
 	needTrueSizes(t)

@@ -184,7 +184,9 @@ func TestWorkOutlivesACommandThatOutgrowsMemory(t *testing.T) {
 		(dd if=/dev/zero count=1 bs=16M | (head -c 1 >/dev/null; echo; exec sleep 600) &) | read held
 	done; trap '' TERM; kill 0`
 
-	c.ok("run", "--id", "goes-on", "--", "sh", "-c", hog+"; echo $? >code")
+	c.try("run", "--id", "goes-on", "--", "sh", "-c", hog+"; echo $? >code")
+	ended(t, c.receipt("goes-on"), api.Killed, api.ReasonMemoryLimit)
+	c.ok("apply", "goes-on")
 	contains(t, c.ok("cat", "code"), "137")
 	said := c.try("logs", "goes-on")
 	contains(t, said.stdout+said.stderr, "killed for passing the run's memory limit")

@@ -70,7 +70,7 @@ func TestASnapshotCarriesItsSandbox(t *testing.T) {
 	const script = `cd /tmp; echo $A $B >> a; cat b; stat -c %a shut; chmod -R u+rx shut; cat shut/c
 		dd if=/dev/zero of=/dev/null bs=200M count=1 2> /dev/null || echo $?`
 	const want = "one\nold new\n0\ntwo\n"
-	if got := c.sh(script, "--dry-run", "--from", second); got != want+"137\n" {
+	if got := c.try("run", "--dry-run", "--from", second, "--", "sh", "-ec", script).stdout; got != want+"137\n" {
 		t.Errorf("got %q", got)
 	}
 	if got := c.sh(script, "--from", second, "--memory", "512MiB"); got != want {

@@ -112,6 +112,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [file-times](file-times.md) | How does other content get another time, with nobody waiting for a clock? |
 | [caches-for-checks](caches-for-checks.md) | How does a check build warm without trusting a cache, and how is a cache trimmed under live runs? |
+| [cold-checks](cold-checks.md) | Why does a check start cold, and what may agents share? *It supersedes much of the entries before and after it* |
 | [go-cache-program](go-cache-program.md) | How do agents share Go's cache, but not packages that were built from other headers? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? Superseded by the next |
 | [the-real-git-on-a-lazy-repository](the-real-git-on-a-lazy-repository.md) | How does the real git run on a workspace that has no tree hashes? |

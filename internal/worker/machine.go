@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -56,7 +55,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
 	if check, ok := c.Socket.(lifecycle.CheckSocket); ok {
-		command.Refused, command.ColdCache = check.Refused, true
+		server.Refused, command.Refused, command.ColdCache = check.Refused, check.Refused, true
 	}
 	if c.Image != "" {
 		release, err := m.useImage(ctx, c.Image, command)
@@ -66,11 +65,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		defer release()
 	}
 	if len(c.Tenant.AllowHosts) > 0 {
-		allowed, err := egress.New(c.Tenant.AllowHosts)
-		if err != nil {
-			return lifecycle.Exit{}, cannotStart{fmt.Errorf("the tenant's allowed hosts: %w", err)}
-		}
-		command.Proxy = allowed.Serve
+		command.Proxy = egress.New(c.AllowedHosts).Serve
 	}
 	samples := &admission.Sampler{Ticket: m.run.admission, AfterFunc: afterFuncOnTick}
 	command.Started = func(probe sandbox.Probe) { samples.Start(probe) }

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
@@ -101,16 +100,6 @@ func (s *simulation) awaitTurn(ctx context.Context, ready func(wake func()) bool
 	}
 	return context.Cause(ctx)
 }
-
-func (runMachine) NewCheckCache(*api.Tenant, string, string) (lifecycle.CheckCache, error) {
-	return emptyCache{}, nil
-}
-
-// emptyCache implements lifecycle.CheckCache.
-type emptyCache struct{}
-
-func (emptyCache) WrittenNs() int64 { return 0 }
-func (emptyCache) Close(bool)       {}
 
 // Run starts a tool or the member of a family, whichever the run is.
 func (m runMachine) Run(ctx context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {

@@ -19,13 +19,13 @@ import (
 // A check may run an agent's code, so it never has the operator's rights. What the operator changed still lands.
 //
 // This branch stays as it is, ready for another check, and must outlive the new one. The error is a *Conflict
-// if this branch's own reads are stale. The guard needs a Judge. Every file is shown as newer than cachedNs.
-func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard, cachedNs int64) (*Branch, error) {
+// if this branch's own reads are stale. The guard needs a Judge.
+func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard) (*Branch, error) {
 	options := b.options
 	options.Guard, options.Operator = guard, false
 	c := New(ctx, world, options)
 	c.mu.Lock()
-	c.times.View = filetime.Checkout(c.started, cachedNs, b.Version())
+	c.times.View = filetime.Checkout(c.started, b.Version())
 	err := c.inherit(b)
 	if err == nil {
 		err = c.catchUp()

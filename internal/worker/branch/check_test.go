@@ -17,7 +17,7 @@ func rename(from, to string) doing { return func(b *branch.Branch) error { retur
 
 func forCheck(t *testing.T, w *branchtest.Workspace, b *branch.Branch) (*branch.Branch, error) {
 	t.Helper()
-	c, err := b.ForCheck(t.Context(), w, branch.Guard{Judge: w}, 0)
+	c, err := b.ForCheck(t.Context(), w, branch.Guard{Judge: w})
 	if err == nil {
 		t.Cleanup(c.Close)
 	}

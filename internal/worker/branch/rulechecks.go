@@ -11,12 +11,29 @@ import (
 
 // RuleChecks returns the checks that the policy names for the files that the branch rewrote, sorted.
 func (b *Branch) RuleChecks() ([]string, error) {
+	return b.ruleChecks(func(string) bool { return true })
+}
+
+// RuleChecks returns those for the files that the check itself has rewritten, and whether it has changed any file.
+func (c *Checkout) RuleChecks() (checks []string, changed bool, err error) {
+	files, err := c.ChangedFiles()
+	if err != nil {
+		return nil, false, err
+	}
+	checks, err = c.branch.ruleChecks(func(path string) bool {
+		_, found := slices.BinarySearch(files, path)
+		return found
+	})
+	return checks, len(files) > 0, err
+}
+
+func (b *Branch) ruleChecks(counts func(path string) bool) ([]string, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer b.liftQuota()()
 	var checks []string
 	for _, e := range b.entries {
-		if !b.hasRuleCheck(e) {
+		if !b.hasRuleCheck(e) || !counts(e.path) {
 			continue
 		}
 		match, err := b.match(e.path)

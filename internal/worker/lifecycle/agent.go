@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,7 +32,7 @@ func (s *session) runAgent() error {
 		steps := s.script.InAttempt(s.attempt.Load().Attempt)
 		code, err := steps.Run(socket{s.branch, s}, meteredClock{s.machine.ScriptClock(s.ctx), &s.tally}, s.Output.stream(false))
 		if s.submitting.Swap(false) {
-			return s.verdict
+			return s.submitted()
 		}
 		if err != nil || code == 0 {
 			return s.agentFailed(err)
@@ -47,6 +48,14 @@ func (s *session) runAgent() error {
 		return exited(code)
 	}
 	return s.agentFailed(s.runBuiltin())
+}
+
+// submitted stands for the exit of an agent that was stopped as it submitted.
+func (s *session) submitted() error {
+	if errors.Is(s.verdict, errSettingsChanged) {
+		return nil // the checks can run now
+	}
+	return s.verdict
 }
 
 // agentFailed turns the error of an agent that runs inside the worker into the run's ending. A conflict ends only the attempt.
@@ -71,16 +80,22 @@ const lostProcessNote = "branchyard: a process was killed for passing the run's 
 
 // runCommand runs a program in a sandbox, and returns its exit code.
 func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (int, error) {
+	tenant := s.currentTenant()
+	supervises := s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command)
+	if !supervises { // see Open.Secrets
+		env = slices.Concat(env, s.Output.secrets.give(tenant))
+	}
 	command := &Command{
-		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Cache: s.cache, Socket: socket{s.branch, s},
-		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true), Limits: access.SandboxLimits(s.tenant, s.asked()),
-		Image: s.image(),
-		Env: slices.Concat(env, s.tenant.Secrets, []string{
+		Argv: argv, Stdin: stdin, Tenant: tenant, Mount: s.branch, Socket: socket{s.branch, s},
+		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true), Limits: access.SandboxLimits(tenant, s.asked()),
+		Image: cmp.Or(s.asked().GetImage(), tenant.Image),
+		Env: slices.Concat(env, []string{
 			agent.RunVariable + "=" + s.spec.Id,
 			agent.TenantVariable + "=" + s.spec.Tenant,
 			agent.AttemptVariable + "=" + strconv.Itoa(int(s.attempt.Load().Attempt)),
 		}),
 	}
+	command.AllowedHosts = func() []string { return s.currentTenant().AllowHosts }
 	if !isAgent {
 		var err error
 		if command.Socket, err = s.newCheckoutSocket(); err != nil {
@@ -98,7 +113,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 			return 0, err
 		}
 	}
-	if s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command) {
+	if supervises {
 		command.Open, command.Socket = &Open{session: s}, openSocket{socket{s.branch, s}}
 	}
 	if len(s.spec.Effects) > 0 {
@@ -124,7 +139,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	s.Output.flush()
 	switch {
 	case s.submitting.Swap(false):
-		return 0, s.verdict
+		return 0, s.submitted()
 	case s.ctx.Err() != nil:
 		return 0, context.Cause(s.ctx)
 	case exit.Evicted:
@@ -134,6 +149,8 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		return 0, errOutOfMemory
 	case exit.ScratchFull != nil:
 		return 0, scratchEnding(exit.ScratchFull)
+	case exit.OutOfMemory && err == nil && exit.Code == 0:
+		return 0, lostProcess()
 	case errors.Is(err, ErrCannotStart):
 		return 0, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, exitCode: 127, detail: sentence(err)}
 	}

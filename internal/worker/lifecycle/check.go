@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,34 +20,6 @@ import (
 // is the branch which commits. The agent's branch stays sealed meanwhile: when only a check's reads go stale,
 // the next attempt starts from it again, and the agent's work is not repeated.
 
-// A check is a command that must exit 0 before a run lands.
-type check struct {
-	what      string // begins a sentence
-	argv, env []string
-	// ofRule is the command as a merge rule names it, if it is one of those.
-	ofRule string
-	// own is set if the caller chose it.
-	own bool
-}
-
-// checksToRun returns the checks that the branch must pass, in order.
-func (s *session) checksToRun() ([]check, error) {
-	if s.exploring() {
-		return nil, nil
-	}
-	commands, err := s.branch.RuleChecks()
-	var checks []check
-	for _, command := range commands {
-		checks = append(checks, check{what: "A merge rule's check", argv: []string{"sh", "-c", command}, ofRule: command})
-	}
-	own, required := s.checks()
-	return slices.DeleteFunc(append(checks,
-		check{what: "The check", argv: own, env: s.sandboxSpec().Env, own: true},
-		// It runs last and without the caller's environment, so that the caller can neither undo nor sway it.
-		check{what: "The tenant's required check", argv: required},
-	), func(c check) bool { return len(c.argv) == 0 }), err
-}
-
 // asked returns the request that chooses a command's sandbox, or nil if only the tenant's settings may.
 func (s *session) asked() *api.RunSpec {
 	if s.imposed {
@@ -57,21 +28,39 @@ func (s *session) asked() *api.RunSpec {
 	return s.sandboxSpec()
 }
 
-// image names the root of a command's sandbox, or is empty.
-func (s *session) image() string { return cmp.Or(s.asked().GetImage(), s.tenant.Image) }
-
 // land takes the agent's finished work through the checks to a commit. Its result is as submit's, and a conflict is the agent's.
 func (s *session) land(staged func()) error {
+	for range mostRepeats {
+		// No check runs beside an agent that has submitted.
+		if err := s.tryToLand(staged); !errors.Is(err, errSettingsChanged) || s.submitting.Load() {
+			return err
+		}
+		if s.chunks.Load() > 0 { // they cannot be logged again
+			break
+		}
+		if s.leave == nil {
+			if err := s.reenterSlot(); err != nil {
+				return err
+			}
+		}
+	}
+	return &ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: sentence(errSettingsChanged), keeps: true}
+}
+
+// errSettingsChanged means that the leader has turned a commit back for its checks. The attempt goes on.
+var errSettingsChanged = errors.New("the policy or its tenant's settings changed before it could pass its checks and land")
+
+func (s *session) tryToLand(staged func()) error {
 	for {
 		if err := s.sealWork(); err != nil {
 			return err
 		}
-		if !s.dry() && s.branch.LacksRuleChecks() {
-			return s.againWithRuleChecks()
-		}
 		checks, err := s.checksToRun()
 		if err != nil {
 			return err
+		}
+		if !s.dry() && s.branch.LacksRuleChecks() {
+			return s.againWithRuleChecks()
 		}
 		if len(checks) == 0 {
 			return s.submit(staged)
@@ -98,7 +87,7 @@ var errCheckAgain = errors.New("the checks run again")
 // checkAndSubmit runs the first of the checks on what the session before would land, then the rest, and submits the result.
 func (s *session) checkAndSubmit(before *session, checks []check, staged func()) error {
 	defer before.watch.pause()()
-	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !checks[0].own}
+	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !checks[0].own, checkedUnder: s.checkedUnder}
 	c.ctx, c.stop = context.WithCancelCause(s.ctx)
 	defer c.stop(nil)
 	guard := c.guard()
@@ -106,23 +95,20 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 	c.watch.start(c)
 	defer c.watch.end()
 	var err error
-	if c.cache, err = s.machine.NewCheckCache(s.tenant, c.image(), checks[0].cacheKey(s.tenant)); err != nil {
-		return err
-	}
-	defer func() { c.cache.Close(s.landed()) }()
-	if c.branch, err = before.branch.ForCheck(c.ctx, world{s.Run, c.stop}, guard, c.cache.WrittenNs()); err != nil {
+	if c.branch, err = before.branch.ForCheck(c.ctx, world{s.Run, c.stop}, guard); err != nil {
 		return c.because(err)
 	}
 	defer c.branch.Close()
 	c.watch.resume()
 
+	var rest []check
 	if err = c.runCheck(checks[0]); err == nil {
-		err = c.seal()
+		rest, err = c.sealCheck(checks)
 	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {
 		err = s.blameMerge(c.branch.MergedUnder(checks[0].ofRule), failed)
 	}
-	if err == nil && len(checks) > 1 {
-		err = s.checkAndSubmit(c, checks[1:], staged)
+	if err == nil && len(rest) > 0 {
+		err = s.checkAndSubmit(c, rest, staged)
 	} else if err == nil {
 		err = c.submit(staged)
 	}

@@ -37,6 +37,12 @@ var (
 		detail: "Its worker was short of memory, its tenant held the most there for its weight, and this was the tenant's largest run. Run fewer at once, or add workers."}
 )
 
+// lostProcess is for an agent that exits 0 though one of its processes was killed, as a pipeline's first step may be unnoticed.
+func lostProcess() *ending {
+	return &ending{outcome: api.Killed, reason: api.ReasonMemoryLimit, keeps: true,
+		detail: "One of its processes was killed for memory, so its work may be half done, and nothing was committed. The operator can raise the limit with `branchyard tenant set`."}
+}
+
 func timedOut(limit time.Duration) *ending {
 	return &ending{outcome: api.Killed, reason: api.ReasonTimeLimit,
 		detail: fmt.Sprintf("An attempt ran for its whole time limit of %v. Use --timeout to allow more.", limit)}

@@ -161,7 +161,7 @@ func (s *session) salvage(err error) error {
 // workToStore returns what a run keeps if it ends in this way, or nil. An agent that had finished is not paid for again
 // just because applying its changes met a limit.
 func (r *Run) workToStore(e *ending) *work {
-	if e.outcome == api.Aborted || r.explored.Load() != nil && e.reason != api.ReasonKill {
+	if e.outcome == api.Aborted || e.keeps || r.explored.Load() != nil && e.reason != api.ReasonKill {
 		return r.work
 	}
 	return nil

@@ -126,3 +126,6 @@ func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {
 func (o *Open) Masking(to io.Writer) io.WriteCloser {
 	return &masking{secrets: o.session.Output.secrets, to: to}
 }
+
+// Secrets returns the tenant's, as variables for a command that starts now.
+func (o *Open) Secrets() []string { return o.session.Output.secrets.give(o.session.currentTenant()) }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // Output is a run's output over all its attempts, with its tenant's secrets masked.
 // Past the limit its middle is dropped. It is safe for concurrent use.
 type Output struct {
-	secrets secrets.Set // set before anything is written
+	secrets *runSecrets // set before anything is written
 
 	mu      sync.Mutex
 	start   frameList // what can be followed live
@@ -52,7 +52,7 @@ func (o *Output) visible() []*pb.Output_Frame {
 // fixed returns how many frames of the start cannot grow.
 func (o *Output) fixed() int { return *cmp.Or(o.savedFrames, &o.shown) }
 
-func (o *Output) hide(hidden secrets.Set) { o.secrets = hidden }
+func (o *Output) hide(tenant func() *api.Tenant) { o.secrets = newRunSecrets(tenant) }
 
 func (o *Output) setCatchUp(catchUp func()) {
 	o.mu.Lock()
@@ -77,7 +77,8 @@ func (s stream) Write(p []byte) (int, error) {
 	o := s.output
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
-	if len(o.secrets) == 0 {
+	hidden := o.secrets.now()
+	if len(hidden) == 0 {
 		o.add(s.stderr, p)
 		return len(p), nil
 	}
@@ -90,7 +91,7 @@ func (s stream) Write(p []byte) (int, error) {
 		text = slices.Concat(*held, p)
 	}
 	var safe []byte
-	safe, *held = o.secrets.MaskStream(text)
+	safe, *held = hidden.MaskStream(text)
 	o.add(s.stderr, safe)
 	return len(p), nil
 }

@@ -33,7 +33,7 @@ func TestSecretsAreMaskedHoweverTheyAreSplit(t *testing.T) {
 	hidden := secrets.Of(&api.Tenant{Secrets: []string{"A=abab", "B=abc", "C=bca", "EMPTY="}})
 	rapid.Check(t, func(t *rapid.T) {
 		pieces := rapid.SliceOf(rapid.StringMatching("[abcx]{0,5}")).Draw(t, "pieces")
-		o := &Output{secrets: hidden}
+		o := &Output{secrets: &runSecrets{tenant: func() *api.Tenant { return nil }, set: hidden}}
 		for _, piece := range pieces {
 			_, _ = io.WriteString(o.stream(false), piece)
 		}
@@ -75,7 +75,7 @@ func storedText(t *testing.T, o *Output) string {
 func TestLongOutputKeepsItsStartAndItsEnd(t *testing.T) {
 	for _, size := range []int{limits.OutputSize - 1<<16, limits.OutputSize + 1, 2 * limits.OutputSize} {
 		o := &Output{}
-		o.hide(secrets.Of(&api.Tenant{Secrets: []string{"KEY=hunter2hunter2"}}))
+		o.hide(func() *api.Tenant { return &api.Tenant{Secrets: []string{"KEY=hunter2hunter2"}} })
 		_, _ = io.WriteString(o.stream(false), "first\n")
 		for part := range slices.Chunk(make([]byte, size), 5000) {
 			_, _ = o.stream(false).Write(part)

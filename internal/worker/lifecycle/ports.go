@@ -99,8 +99,6 @@ type Machine interface {
 	// Run runs a command in a sandbox. It returns once the command has ended and its calls have returned.
 	// Ending ctx kills it.
 	Run(ctx context.Context, command *Command) (Exit, error)
-	// NewCheckCache returns a build cache for a check. It holds what a landed check with the same key left.
-	NewCheckCache(tenant *api.Tenant, image, key string) (CheckCache, error)
 	// ScriptClock passes time for an inline script.
 	ScriptClock(ctx context.Context) script.Clock
 	// NewSpill returns an empty temporary file.
@@ -118,13 +116,13 @@ type Command struct {
 	Stdout, Stderr io.Writer
 	Tenant         *api.Tenant
 	Limits         limits.Sandbox
+	// AllowedHosts returns the tenant's, as they are now.
+	AllowedHosts func() []string
 	// Image names the sandbox's root, or is empty.
 	Image string
 	// Mount is nil if the program needs only the socket.
 	Mount  *branch.Branch
 	Socket Socket
-	// Cache is set for a check.
-	Cache CheckCache
 	// HasScratch says that the socket has folders to put in the sandbox first.
 	HasScratch bool
 	// Open is set if the program is the supervisor of an open branch.

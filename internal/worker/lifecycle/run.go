@@ -21,7 +21,6 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
 	"github.com/branchyard/branchyard/internal/workspace/script"
-	"github.com/branchyard/branchyard/internal/workspace/secrets"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
@@ -206,7 +205,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	}
 	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
 	r.tenants = settings.Tenants
-	r.Output.hide(secrets.Of(r.tenant))
+	r.Output.hide(r.currentTenant)
 	r.slack.Start(r.host.Clock.Now())
 	r.snapshotIDs.nonce = nonce
 	r.noteOrigin(verdict.Start)
@@ -233,10 +232,10 @@ func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
 
 func (r *Run) timeLimit() time.Duration {
 	if extended := r.extendedLimit.Load(); extended > 0 {
-		return time.Duration(extended)
+		return min(time.Duration(extended), r.longestTimeLimit())
 	}
 	limit := cmp.Or(time.Duration(r.spec.TimeoutMs)*time.Millisecond, limits.DefaultTimeout)
-	return min(limit, limits.MaxTimeout, cmp.Or(time.Duration(r.tenant.GetMaxTimeoutMs())*time.Millisecond, limit))
+	return min(limit, r.longestTimeLimit(), cmp.Or(time.Duration(r.tenant.GetMaxTimeoutMs())*time.Millisecond, limit))
 }
 
 // fewerAttempts returns the caller's limit on attempts, or zero if it is not below the usual one.
@@ -268,7 +267,7 @@ func (*over) Error() string { return "the run has ended" }
 var errFenced = errors.New("the cluster gave this worker up for lost")
 
 // call speaks for the current attempt, for as long as the answer is to wait.
-// A response's status is OK, CONFLICT, STAGE_AGAIN or SEARCH_AGAIN, and any other is an error.
+// A response's status is OK, CONFLICT, STAGE_AGAIN, SEARCH_AGAIN or CHECK_AGAIN, and any other is an error.
 func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	request.Tenant = r.spec.Tenant
 	r.allowSlack(request)
@@ -280,7 +279,7 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 		}
 		switch response.Status {
 		case pb.Response_WAITING:
-		case pb.Response_OK, pb.Response_CONFLICT, pb.Response_STAGE_AGAIN, pb.Response_SEARCH_AGAIN:
+		case pb.Response_OK, pb.Response_CONFLICT, pb.Response_STAGE_AGAIN, pb.Response_SEARCH_AGAIN, pb.Response_CHECK_AGAIN:
 			// The policy that a branch merges by must be no older than its snapshot.
 			_, err := r.host.Sequencer.Settings(ctx, response.ConfigEpoch)
 			return response, err
@@ -338,7 +337,7 @@ func (w world) Settings() *branch.Settings {
 }
 
 func (r *Run) branchOptions(version uint64) branch.Options {
-	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.unbound()}
+	options := branch.Options{Version: version, Tenant: r.currentTenant(), Tenants: r.tenants, Operator: r.unbound()}
 	options.WriteTimes = r.host.WriteTimes
 	options.RunsChecks = r.NeedsSandbox() && !r.dry()
 	if len(r.spec.Command) > 0 { // other runs are too short to need it
@@ -348,7 +347,7 @@ func (r *Run) branchOptions(version uint64) branch.Options {
 	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
 	options.Searches = r.searchSource()
 	if options.DryRun = r.dry(); !options.DryRun {
-		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
+		options.MaxReads = int(cmp.Or(options.Tenant.MaxReads, limits.DefaultReads))
 	}
 	return options
 }

@@ -39,8 +39,10 @@ type session struct {
 	leave   func() // gives the slot back
 	// entered is when it first had one.
 	entered time.Time
-	// cache is set if the session runs a check.
-	cache CheckCache
+	// checkout is set if the session runs a check.
+	checkout *branch.Checkout
+	// checkedUnder names the settings by which the checks were last listed.
+	checkedUnder *pb.CheckedUnder
 	// unanswered is the first command that could not tell the check what it would in a clone.
 	unanswered atomic.Pointer[string]
 
@@ -225,11 +227,11 @@ func (s *session) guard() branch.Guard {
 	}
 }
 
-// judge asks the sequencer on a branch's behalf. The time that takes is not the agent's.
+// judge asks the sequencer on a branch's behalf.
 type judge struct{ *session }
 
 func (j judge) Check(ctx context.Context, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
-	defer j.watch.pause()()
+	defer j.watch.call(shortestOutage)()
 	response, err := j.call(ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: since, Keys: served}}})
 	if err == nil && slices.ContainsFunc(response.Stale, func(stale *pb.Stale) bool { return stale.Run != "" }) {
 		err = &branch.Conflict{Stale: response.Stale} // a reservation was overridden, so the other keys were not checked
@@ -238,7 +240,7 @@ func (j judge) Check(ctx context.Context, since uint64, served []keys.Key) (uint
 }
 
 func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
-	defer j.watch.pause()()
+	defer j.watch.call(longWait)()
 	names := make([]string, len(wanted.Names))
 	for i, name := range wanted.Names {
 		names[i] = j.Output.secrets.Mask(name)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
@@ -107,6 +108,7 @@ func (s *session) describeRun() *pb.SavedRun {
 	saved.Sandbox = inheritSandbox(&api.RunSpec{}, s.sandboxSpec())
 	saved.Message, _ = s.ownMessage.Load().(string)
 	saved.Author, _ = s.author.Load().(string)
+	saved.Message, saved.Author = s.Output.secrets.Mask(saved.Message), s.Output.secrets.Mask(saved.Author)
 	if stale := s.stale.Load(); stale != nil {
 		saved.Stale = branch.SaveStale(*stale...)
 	}
@@ -133,12 +135,30 @@ func (s *session) saveRepair(saved *pb.SavedRun) {
 	}
 }
 
+// dropGitWithSecret takes a snapshot's repository away if a secret is in its messages or settings. A commit cannot be
+// masked, since its id covers its message, and that would land in the clear once the tenant had other secrets.
+func (s *session) dropGitWithSecret(saved *pb.SavedRun) {
+	hidden := s.Output.secrets.now()
+	if len(hidden) == 0 || saved.Repository == nil {
+		return
+	}
+	hasSecret := func(text []byte) bool { return hidden.Mask(string(text)) != string(text) }
+	inGitDir := func(e *pb.SavedEntry) bool {
+		return access.Within(e.Path, branch.GitDir) && utf8.Valid(e.File.GetOwn()) && hasSecret(e.File.GetOwn())
+	}
+	if message, _ := s.ownMessage.Load().(string); hasSecret([]byte(message)) || slices.ContainsFunc(saved.Branch.Entries, inGitDir) {
+		fmt.Fprintln(s.Output.stream(true), "branchyard: the snapshot has the files but not git's commits, index and stash, because those hold a secret")
+		saved.Repository = nil
+		branch.DropGitDir(saved.Branch)
+	}
+}
+
 // store returns once a snapshot is durable.
 func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error) {
 	if err := s.checkScratch(); err != nil {
 		return "", 0, fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 	}
-	defer s.watch.pause()()
+	s.dropGitWithSecret(saved)
 	encoded, err := saved.MarshalVT()
 	if err != nil {
 		return "", 0, err

@@ -80,7 +80,15 @@ func (s *session) submit(staged func()) error {
 	sent := s.host.Clock.Now()
 	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
 		ctx := s.onOutage(s.ctx, staged)
-		return s.stageAndCall(ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+		for {
+			submit.CheckedUnder = s.checkedUnder
+			response, err := s.stageAndCall(ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+			if err != nil || response.Status != pb.Response_CHECK_AGAIN {
+				return response, err
+			} else if !s.stillUnchecked() {
+				return nil, errSettingsChanged
+			}
+		}
 	})
 	if barred, ok := errors.AsType[*ending](err); ok && barred.reason == api.ReasonForbidden {
 		barred.keeps = true

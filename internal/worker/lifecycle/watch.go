@@ -37,6 +37,7 @@ type watch struct {
 	used    time.Duration // before the current stretch
 	since   time.Time     // when the current stretch began
 	pauses  int
+	calls   int // those of the pauses through which the agent works on
 	looking bool
 	ended   bool
 	stop    func() bool
@@ -129,6 +130,25 @@ func (w *watch) resume() {
 	}
 }
 
+// call is pause for a call that the agent can make as often as it likes, while its sandbox runs on.
+// The time counts after all, unless the call was kept waiting for so long.
+func (w *watch) call(wait time.Duration) (done func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clock := w.session.host.Clock
+	began := clock.Now()
+	w.used, w.pauses, w.calls = w.elapsedLocked(), w.pauses+1, w.calls+1
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.since = clock.Now()
+		if took := w.since.Sub(began); took < wait && w.pauses == w.calls {
+			w.used += took
+		}
+		w.pauses, w.calls = w.pauses-1, w.calls-1
+	}
+}
+
 // paused returns a watch that goes on from this one's time, once it is started and resumed.
 func (w *watch) paused() watch {
 	w.mu.Lock()
@@ -154,8 +174,9 @@ func (w *watch) tick() {
 	s := w.session
 	w.mu.Lock()
 	running := !w.ended && w.pauses == 0
-	expired := running && w.elapsedLocked() >= w.deadline()
-	if running && !expired {
+	working := !w.ended && w.pauses == w.calls
+	expired := working && w.elapsedLocked() >= w.deadline()
+	if working && !expired {
 		w.logRenewal()
 	}
 	look := running && !expired && !w.looking

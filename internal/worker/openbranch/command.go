@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -116,7 +117,7 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	l.working.Go(func() {
 		defer b.update(func() { l.piped-- })
 		defer pipes.Close()
-		b.follow(l, verb, request.Command, p)
+		b.follow(l, verb, append([]string{strings.Join(l.open.Secrets(), "\x00")}, request.Command...), p)
 		pipes.CatchUp()
 		streams[0].flush()
 		streams[1].flush()

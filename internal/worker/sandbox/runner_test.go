@@ -88,10 +88,7 @@ func TestProxyServesOnlyAllowedHosts(t *testing.T) {
 	allowed, other := httptest.NewServer(hello), httptest.NewServer(hello)
 	defer allowed.Close()
 	defer other.Close()
-	gate, err := egress.New([]string{allowed.Listener.Addr().String()})
-	if err != nil {
-		t.Fatal(err)
-	}
+	gate := egress.New(func() []string { return []string{allowed.Listener.Addr().String()} })
 	runner := newRunner(t, Options{})
 	for server, want := range map[*httptest.Server]string{allowed: "from outside", other: "not among the tenant's allowed hosts"} {
 		command := shell(`branchyard dial tcp "${HTTPS_PROXY#http://}"`)

@@ -14,10 +14,10 @@ type checkout struct {
 	ns      int64
 }
 
-// Checkout returns a View that shows every file as just checked out, and so as newer than anything in a cache that
-// was last written at cachedNs. Later commits' files are no older than earlier ones', and writes are newer than all.
-func Checkout(now, cachedNs int64, version uint64) View {
-	end := after(now, cachedNs+checkoutSpan)
+// Checkout returns a View that shows every file as just checked out. Later commits' files are no older than earlier
+// ones', and writes are newer than all.
+func Checkout(now int64, version uint64) View {
+	end := after(now, 0)
 	return View{latest: end, firstWrite: end, checkout: &checkout{version, end - checkoutSpan/2}}
 }
 

@@ -74,18 +74,16 @@ func TestTimesThatAgreeWithTheOrderAreShownAsStored(t *testing.T) {
 	}
 }
 
-func TestACheckoutIsNewerThanItsCacheAndOlderThanItsWrites(t *testing.T) {
+func TestACheckoutKeepsTheOrderOfCommitsAndIsOlderThanItsWrites(t *testing.T) {
 	const fork = 1 << 40
-	for _, cached := range []int64{0, start - 1, start + second} {
-		view := Checkout(start, cached, fork)
-		times := []int64{cached}
-		for _, version := range []uint64{1, fork - 1e9, fork - 2, fork - 1, fork, fork + 1, fork + 1e6, 1 << 62} {
-			times = append(times, view.Committed(version, start+int64(version%7)*maxLead))
-		}
-		times = append(times, view.Write(start, fork))
-		if !slices.IsSorted(times) || len(slices.Compact(slices.Clone(times))) != len(times) {
-			t.Errorf("these do not rise: %d", times)
-		}
+	view := Checkout(start, fork)
+	var times []int64
+	for _, version := range []uint64{1, fork - 1e9, fork - 2, fork - 1, fork, fork + 1, fork + 1e6, 1 << 62} {
+		times = append(times, view.Committed(version, start+int64(version%7)*maxLead))
+	}
+	times = append(times, view.Write(start, fork))
+	if !slices.IsSorted(times) || len(slices.Compact(slices.Clone(times))) != len(times) {
+		t.Errorf("these do not rise: %d", times)
 	}
 }
 

@@ -45,6 +45,8 @@ type Server struct {
 	Memory memorypool.Share
 	// Receiving, unless nil, is called as a call begins to wait for a message, and done as it stops.
 	Receiving func() (done func())
+	// Refused, unless nil, hears of each error that a call is answered with.
+	Refused func(error)
 	// One large request or reply is in memory at a time, however many connections there are.
 	large sync.Mutex
 }
@@ -59,7 +61,7 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		if errors.Is(err, agent.ErrProtocol) {
 			_ = send(connection, failure(invalid(err))) // the connection ends either way
 		} else if errors.Is(err, limits.ErrExceeded) {
-			_ = send(connection, failure(err))
+			_ = send(connection, s.refuse(err))
 		}
 		if err != nil {
 			return
@@ -84,7 +86,7 @@ func (s *Server) deliver(verb string, reply fields, connection io.Writer, meter 
 	var refusal error
 	if size(reply) > largeFrame {
 		if refusal = meter.cover(size(reply)); refusal != nil {
-			reply = failure(refusal)
+			reply = s.refuse(refusal)
 		}
 	} else if !restarted { // otherwise no other call may come first
 		meter.reset()
@@ -171,7 +173,18 @@ func (s *Server) answer(name string, arguments fields) fields {
 	case verb.arguments != anyNumber && verb.arguments != len(arguments):
 		return failure(invalid(fmt.Errorf("%s takes %d arguments, not %d", name, verb.arguments, len(arguments))))
 	}
-	return replyOf(verb.call(s.Branch, arguments))
+	result, err := verb.call(s.Branch, arguments)
+	if err != nil {
+		return s.refuse(err)
+	}
+	return replyOf(result, nil)
+}
+
+func (s *Server) refuse(err error) fields {
+	if s.Refused != nil {
+		s.Refused(err)
+	}
+	return failure(err)
 }
 
 func replyOf(result fields, err error) fields {

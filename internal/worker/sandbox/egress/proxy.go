@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxRequestBytes = 16 << 10
 	// connectTime bounds reading the request, and then resolving and dialling.
 	connectTime = 30 * time.Second
+	// reviewInterval is how long a tunnel may outlast its permission.
+	reviewInterval = time.Second
 )
 
 // errForbidden marks a destination that the allowlist does not permit.
@@ -32,29 +35,33 @@ var errForbidden = errors.New("the tenant may not reach")
 
 // Proxy serves HTTP CONNECT for one allowlist.
 type Proxy struct {
-	allowed access.Hosts
+	hosts   func() []string
 	resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	// ownAddresses lists this machine's, where the cluster's own ports are.
 	ownAddresses func() ([]net.Addr, error)
 }
 
-// New parses an allowlist. An entry is a name, a pattern such as *.example.com, or an IP address,
-// with an optional :port. The default port is 443.
-func New(hosts []string) (*Proxy, error) {
-	allowed, err := access.ParseHosts(hosts)
-	if err != nil {
-		return nil, err
-	}
+// New returns a proxy for an allowlist that may change. An entry is a name, a pattern such as *.example.com, or an
+// IP address, with an optional :port. The default port is 443.
+func New(hosts func() []string) *Proxy {
 	return &Proxy{
-		allowed: allowed, resolve: net.DefaultResolver.LookupNetIP, dial: new(net.Dialer).DialContext,
+		hosts: hosts, resolve: net.DefaultResolver.LookupNetIP, dial: new(net.Dialer).DialContext,
 		ownAddresses: net.InterfaceAddrs,
-	}, nil
+	}
+}
+
+// permits reports whether the allowlist, as it is now, has all of some destinations.
+func (p *Proxy) permits(needed ...access.Destination) bool {
+	allowed, err := access.ParseHosts(p.hosts())
+	return err == nil && !slices.ContainsFunc(needed, func(d access.Destination) bool { return !allowed.Permits(d) })
 }
 
 // Serve handles one client's connection until it or ctx ends. It fits sandbox.Command.Proxy.
 func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 	defer client.Close()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	defer context.AfterFunc(ctx, func() { client.Close() })()
 
 	// Deadlines and writes fail only on a closed connection, which the next read reports.
@@ -70,7 +77,7 @@ func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 		refuse(client, http.StatusMethodNotAllowed, errors.New("only CONNECT is served: use an https address"))
 		return
 	}
-	server, err := p.connect(ctx, request.Host)
+	server, needed, err := p.connect(ctx, request.Host)
 	if errors.Is(err, errForbidden) {
 		refuse(client, http.StatusForbidden, err)
 		return
@@ -80,6 +87,12 @@ func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
+	go func() {
+		defer end()
+		for p.permits(needed...) && sleep.For(ctx, reviewInterval) {
+			continue
+		}
+	}()
 
 	_ = client.SetReadDeadline(time.Time{})
 	_, _ = io.WriteString(client, "HTTP/1.1 200 Connection established\r\n\r\n")
@@ -90,39 +103,43 @@ func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 	both.Wait()
 }
 
-// connect dials a host:port, if the allowlist permits it.
-func (p *Proxy) connect(ctx context.Context, target string) (net.Conn, error) {
+// connect dials a host:port, if the allowlist permits it. It also returns what the list had to permit.
+func (p *Proxy) connect(ctx context.Context, target string) (net.Conn, []access.Destination, error) {
 	wanted, err := access.ParseDestination(target)
-	if err != nil || !p.allowed.Permits(wanted) {
-		return nil, fmt.Errorf("%w %s: it is not among the tenant's allowed hosts", errForbidden, target)
+	if err != nil || !p.permits(wanted) {
+		return nil, nil, fmt.Errorf("%w %s: it is not among the tenant's allowed hosts", errForbidden, target)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
 	addresses := []netip.Addr{wanted.Address}
 	if wanted.Name != "" {
 		if addresses, err = p.resolve(ctx, "ip", wanted.Name); err != nil || len(addresses) == 0 {
-			return nil, fmt.Errorf("cannot resolve %s", wanted.Name)
+			return nil, nil, fmt.Errorf("cannot resolve %s", wanted.Name)
 		}
 	}
 	own, err := p.ownAddresses()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var dialErr error
 	for _, address := range addresses {
 		address = address.Unmap()
-		if private(address, own) && !p.allowed.Permits(access.Destination{Address: address, Port: wanted.Port}) {
+		needed := []access.Destination{wanted}
+		if private(address, own) {
+			needed = append(needed, access.Destination{Address: address, Port: wanted.Port})
+		}
+		if !p.permits(needed...) {
 			continue
 		}
 		var server net.Conn
 		if server, dialErr = p.dial(ctx, "tcp", netip.AddrPortFrom(address, wanted.Port).String()); dialErr == nil {
-			return server, nil
+			return server, needed, nil
 		}
 	}
 	if dialErr != nil {
-		return nil, fmt.Errorf("cannot connect to %s: %w", target, dialErr)
+		return nil, nil, fmt.Errorf("cannot connect to %s: %w", target, dialErr)
 	}
-	return nil, fmt.Errorf("%w %s: it resolves to a private address that the operator has not listed", errForbidden, target)
+	return nil, nil, fmt.Errorf("%w %s: it resolves to a private address that the operator has not listed", errForbidden, target)
 }
 
 // refuse gives the reason in the status line too, since many clients show nothing else.

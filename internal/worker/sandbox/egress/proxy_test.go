@@ -9,17 +9,17 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 // fake returns a proxy whose resolver and network are made up, and the addresses that it dials.
 // Every connection that it makes is an in-memory echo.
 func fake(t *testing.T, hosts ...string) (*Proxy, *[]string) {
 	t.Helper()
-	p, err := New(hosts)
-	if err != nil {
-		t.Fatal(err)
-	}
+	p := New(func() []string { return hosts })
 	names := map[string][]string{
 		"api.test": {"203.0.113.7"}, "a.b.wild.test": {"203.0.113.8"}, "wild.test": {"203.0.113.9"},
 		"evilwild.test": {"203.0.113.10"}, "inner.test": {"10.1.2.3"}, "mapped.test": {"::ffff:127.0.0.1"},
@@ -126,8 +126,24 @@ func TestPrivateAddresses(t *testing.T) {
 
 func TestBadAllowlistsAreRefused(t *testing.T) {
 	for _, entry := range []string{"", "*", "https://api.test", "api.test/v1", "api.test:0", "api.test:x", "a..test", "*.10.0.0.1", "a b"} {
-		if _, err := New([]string{entry}); err == nil {
+		if _, err := access.ParseHosts([]string{entry}); err == nil {
 			t.Errorf("%q was accepted", entry)
 		}
+	}
+}
+
+func TestAWithdrawnHostIsRefusedAndItsTunnelsEnd(t *testing.T) {
+	const request = "CONNECT api.test:443 HTTP/1.1\r\n\r\n"
+	p, _ := fake(t)
+	var hosts atomic.Pointer[[]string]
+	hosts.Store(&[]string{"api.test"})
+	p.hosts = func() []string { return *hosts.Load() }
+	before, tunnel := ask(t, p, request)
+	hosts.Store(&[]string{"wild.test"})
+	if after, _ := ask(t, p, request); before != http.StatusOK || after != http.StatusForbidden {
+		t.Errorf("the proxy answered %d, and then %d", before, after)
+	}
+	if _, err := tunnel.ReadByte(); !errors.Is(err, io.EOF) {
+		t.Errorf("the tunnel gave %v", err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -27,7 +28,8 @@ const Command = "supervise-branch"
 
 // The first field of a frame. The second names the command.
 const (
-	// Start is followed by the arguments. With it come standard output and standard error.
+	// Start is followed by more variables, with zero bytes between them, and then by the arguments.
+	// With it come standard output and standard error.
 	Start = "start"
 	// StartWithInput is Start with standard input before those.
 	StartWithInput = "start_with_input"
@@ -110,7 +112,7 @@ func serve() error {
 			s.answer(call, signalAll(syscall.SIGKILL, ended))
 		case verb == StartOwn && len(s.received) >= 2:
 			s.add(call)
-			s.start(call, order[2:], s.take(2), "/")
+			s.start(call, order[2:], s.take(2), "/", nil)
 		case verb == Start && len(s.received) >= 2:
 			s.startAside(call, order[2:], s.take(2))
 		case verb == StartWithInput && len(s.received) >= 3:
@@ -154,15 +156,16 @@ func (s *supervisor) add(call string) {
 // startAside leaves the supervisor free to take orders while it looks for a program, which another run may have reserved.
 func (s *supervisor) startAside(call string, arguments [][]byte, pipes []*os.File) {
 	s.add(call)
+	env, arguments := strings.FieldsFunc(string(arguments[0]), func(r rune) bool { return r == 0 }), arguments[1:]
 	go func() {
 		_, _ = exec.LookPath(string(arguments[0])) // start meets any error
 		s.starting.Lock()
 		defer s.starting.Unlock()
-		s.start(call, arguments, pipes, "")
+		s.start(call, arguments, pipes, "", env)
 	}()
 }
 
-func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File, dir string) {
+func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File, dir string, env []string) {
 	argv := make([]string, len(arguments))
 	for i := range argv {
 		argv[i] = string(arguments[i])
@@ -172,6 +175,7 @@ func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File, di
 		command.Err = nil
 	}
 	command.Dir, command.SysProcAttr = dir, &syscall.SysProcAttr{Setsid: true}
+	command.Env = append(command.Environ(), env...)
 	command.Stdout, command.Stderr = pipes[len(pipes)-2], pipes[len(pipes)-1]
 	if len(pipes) == 3 {
 		command.Stdin = pipes[0]

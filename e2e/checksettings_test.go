@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+const confRule = "[[merge]]\npath = \"app.conf\"\nrule = \"keys\"\n"
+
+func TestWhatACheckWritesPassesTheOtherChecks(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.put("app.conf", "a=1\n")
+	for _, test := range []struct{ ofRule, required, failure string }{
+		{"! grep broken app.conf", "echo b=broken >>app.conf", "A merge rule's check"},
+		{"touch made", "test ! -e made && echo b=2 >>app.conf", "The tenant's required check"},
+		{"echo >>made", "echo b=$(date +%N) >app.conf", "keep changing"},
+		{"cp app.conf made", "echo b=2 >app.conf", ""},
+	} {
+		c.setPolicy(confRule + "check = '" + test.ofRule + "'\n")
+		c.ok("tenant", "set", "red", "--required-check", test.required)
+		receipt := c.run("echo >>other", "--tenant", "red")
+		if (receipt.Outcome == api.Committed) != (test.failure == "") || !strings.Contains(receipt.Detail, test.failure) {
+			t.Errorf("%+v ended with %v", test, receipt)
+		}
+	}
+	c.prints("b=2\n", "cat", "made")
+}
+
+func TestACommitPassesTheChecksOfItsMoment(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.put("app.conf", "a=1\n")
+	c.ok("tenant", "set", "red", "--required-check", `test -z "$STRICT" && { `+checkAwaitsRival+"; }")
+	change := func(id string, meanwhile func()) *api.Receipt {
+		c.ok("run", "--tenant", "red", "--detach", "--id", id, "--", "sh", "-c", "echo agent; echo "+id+"=1 >>app.conf")
+		c.awaitOutput(id, "ready")
+		meanwhile()
+		defer c.tellChecks(id)()
+		return c.receipt(id)
+	}
+	harmless := change("harmless", func() { c.setPolicy(strings.Replace(confRule, "app", "other", 1)) })
+	if harmless.Outcome != api.Committed || harmless.Attempts != 1 || c.agentRuns("harmless") != 1 {
+		t.Errorf("after a policy about another file: %v", harmless)
+	}
+	ended(t, change("secret", func() { c.ok("tenant", "set", "red", "--secret", "STRICT=yes") }), api.Aborted, api.ReasonCheckFailed)
+	c.ok("tenant", "set", "red", "--secret", "")
+	ended(t, change("broken", func() { c.setPolicy(confRule + "check = '! grep broken app.conf'\n") }), api.Aborted, api.ReasonCheckFailed)
+}
+
+func TestACommitThatWaitsPassesARulesNewCheck(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.put("exits.conf", "a=1\n", "submits.conf", "a=1\n", "sound.conf", "a=1\n", "unruled", "a=1\n")
+	c.ok("tenant", "set", "red")
+	const submit = "python3 -c 'import branchyard; print(\"done\", flush=True); branchyard.Branch().submit()'"
+	scripts := map[string]string{
+		"exits": "echo b=broken >>exits.conf; " + awaitRival + "; echo done", "submits": "echo b=broken >>submits.conf; " + awaitRival + "; " + submit,
+		"sound": "echo b=2 >>sound.conf; " + awaitRival + "; " + submit, "unruled": "echo b=2 >>unruled; " + awaitRival + "; echo done",
+	}
+	teller := c.open("--tenant", "red")
+	for id, script := range scripts {
+		c.ok("run", "--tenant", "red", "--detach", "--id", id, "--", "sh", "-c", script)
+		c.awaitOutput(id, "ready")
+	}
+	c.ok("tenant", "pause", "red")
+	for id := range scripts {
+		teller.exec("touch /cache/signal." + id)
+		c.awaitOutput(id, "done")
+	}
+	c.setPolicy(strings.Replace(confRule, "app", "*", 1) + "check = '! grep broken *.conf'\n")
+	c.ok("tenant", "resume", "red")
+	ended(t, c.receipt("exits"), api.Aborted, api.ReasonCheckFailed)
+	ended(t, c.receipt("submits"), api.Aborted, api.ReasonCheckFailed)
+	ended(t, c.receipt("sound"), api.Committed, "")
+	ended(t, c.receipt("unruled"), api.Committed, "")
+}
+
+func TestAnOpenBranchFollowsItsTenantsSecrets(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.ok("tenant", "set", "default", "--secret", "KEY=first-key", "--secret", "GONE=withdrawn")
+	live := c.open()
+	live.exec(`echo "$KEY" >/tmp/old`)
+	c.ok("tenant", "set", "default", "--secret", "")
+	c.ok("tenant", "set", "default", "--secret", "KEY=the-second-key")
+	c.sh("true") // the worker has the new settings
+	live.exec(`test "${#KEY} $GONE" = "14 " && ! grep -qs GONE[=] /proc/*/environ`)
+	live.exec(`echo 1 >f; git add f; git commit -qm "With $KEY and $(cat /tmp/old)"`)
+	snapshot := strings.TrimSpace(c.ok("branch", "snapshot", live.id))
+	c.ok("tenant", "set", "default", "--secret", "")
+	if receipt := c.run("! git log | grep key", "--from", snapshot); receipt.Outcome != api.Committed || !strings.HasPrefix(receipt.Message, "With *** and ***") {
+		t.Errorf("a run from the snapshot ended with %v", receipt)
+	}
+}
