@@ -110,6 +110,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [a-fast-mount](a-fast-mount.md) | How does a worker's cache stay true while commits flow, and why is there no overlay or write-back cache? *What it left is superseded by the-mounts-floor* |
 | [the-mounts-floor](the-mounts-floor.md) | What does a round trip cost at best, and what do parallel replies, early answers and kept inodes gain? |
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
+| [what-is-scratch](what-is-scratch.md) | How is a moved file told from its backup? |
+| [order-of-files](order-of-files.md) | How do renames, dates, refreshes and snapshots keep the order that `make` needs? |
 | [file-times](file-times.md) | How does other content get another time, with nobody waiting for a clock? |
 | [caches-for-checks](caches-for-checks.md) | How does a check build warm without trusting a cache, and how is a cache trimmed under live runs? |
 | [cold-checks](cold-checks.md) | Why does a check start cold, and what may agents share? *It supersedes much of the entries before and after it* |

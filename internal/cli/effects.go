@@ -84,11 +84,12 @@ func newAppend() *cobra.Command {
 func pathInRun(typed string) (string, error) {
 	const root = "/workspace"
 	dir, err := syscall.Getwd() // $PWD may have links in it
-	if filepath.IsAbs(typed) {
+	switch {
+	case filepath.IsAbs(typed):
 		dir = "/"
-	} else if err != nil {
+	case err != nil:
 		return "", fmt.Errorf("find the working directory: %w", err)
-	} else if !access.Within(dir, root) {
+	case !access.Within(dir, root):
 		dir = root
 	}
 	// After a link, ".." is the parent of its target. Looking up any more of the path would be a needless read.

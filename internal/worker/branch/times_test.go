@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
@@ -109,4 +110,38 @@ func TestAfterARepairWhatWasBuiltFromTheOldFilesIsOutOfDate(t *testing.T) {
 		want := strings.Fields(c.want)
 		inOrder(t, b, want[len(want)-1:], want...)
 	}
+}
+
+func TestASnapshotOfRelease04KeepsTheOrderOfItsWrites(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{})
+	must(t, all(write("c", "1"), write("a", "1"), write("c", "2"))(b))
+	saved := save(t, b)
+	saved.OwnTimesNs = 0
+	for _, e := range saved.Entries {
+		if e.ShownNs = 0; e.File != nil {
+			e.File.WrittenNs = 0
+		}
+	}
+	b = w.Branch(branch.Options{Resumes: true})
+	must(t, b.Load(saved))
+	must(t, b.WriteFile("later", nil))
+	inOrder(t, b, []string{"c"}, "text", "a", "c", "later")
+}
+
+func TestFilesThatAreCopiedWithTheirDatesKeepThemAndLandInTheirOrder(t *testing.T) {
+	w := workspace(t)
+	w.Pass(time.Hour)
+	b, began := w.Branch(branch.Options{}), w.Now()
+	w.Pass(time.Minute)
+	for i, path := range []string{"src", "out"} {
+		date := began.Add(time.Duration(2-i) * time.Second).UnixNano()
+		must(t, b.WriteFile(path, nil))
+		must(t, branch.FS{Branch: b}.SetMtime(path, date))
+		if moved := timeOf(t, b, path) - date; moved != 0 {
+			t.Errorf("nothing is ahead of the clock, yet the date of %s moved by %d ns", path, moved)
+		}
+	}
+	w.Commit(b)
+	inOrder(t, w.Branch(branch.Options{}), nil, "out", "src")
 }
