@@ -37,6 +37,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [hung-runs-and-floods](hung-runs-and-floods.md) | What did the slowest runs wait for, and why did long runs not land on full workers? |
 | [wide-runs](wide-runs.md) | Why did the backlog of wide runs grow, when the model said that it would not? |
 | [protected-reads-and-patient-agents](protected-reads-and-patient-agents.md) | Why does a writer pass protected reads after a minute? |
+| [confirmed-answers](confirmed-answers.md) | Which answers need a majority, and how is a log that has gone back known? |
+| [holding-versions](holding-versions.md) | Who keeps which version from `retain`? |
 | [refresh](refresh.md) | How does an agent that works for minutes keep its work, and what does asking cost? |
 | [auto-apply](auto-apply.md) | How do agents whose builds read everything land side by side? |
 | [keeping-work-whole](keeping-work-whole.md) | Who may pay for a stale read, and what does a run keep in the middle of a repair? |

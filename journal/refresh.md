@@ -104,5 +104,5 @@ It spends the think and burn time again only for turns that now see something el
 
 ## When the leader is asked
 
-If nothing changed, a gateway answers a refresh. That takes about 1 ms, or 4 at a busy gateway: [sparse-windows](sparse-windows.md) amends the gap of 10 ms.
+Gateways no longer answer refreshes: see [confirmed-answers](confirmed-answers.md).
 The leader is asked for an attempt that has read over 4,096 keys, for a dry run, and after any change where the agent has searched.

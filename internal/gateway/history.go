@@ -146,6 +146,9 @@ func (g *gateway) logFile(ctx context.Context, v view, path string, page *commit
 			page.Next = change.Entry.Version
 			return nil
 		}
+		if change.Entry.Version <= v.caller.position.GetHorizon() {
+			return g.logOldest(ctx, v, change.Entry.Version, path, page)
+		}
 		newer = &api.Change{Kind: "add", Key: api.QuotePath(path), Mode: change.Entry.Mode}
 		if change.Entry.Kind != pb.Entry_FILE {
 			newer.Kind = "delete"

@@ -3,11 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -49,7 +51,7 @@ func (g *gateway) logDirectory(ctx context.Context, v view, dir string, empty *c
 		if err := names.gather(ctx, v, dir); err != nil {
 			return err
 		}
-		return g.logByNames(ctx, v, names, page)
+		return g.logByNames(ctx, v, dir, names, page)
 	})
 	first := <-results
 	return first.page, first.err
@@ -129,7 +131,7 @@ func (r *recentNames) newest() ([]lastChange, uint64) {
 	return r.files[:count], version
 }
 
-func (g *gateway) logByNames(ctx context.Context, v view, names *recentNames, page *commitPage) error {
+func (g *gateway) logByNames(ctx context.Context, v view, dir string, names *recentNames, page *commitPage) error {
 	for {
 		changed, version := names.newest()
 		// At the floor only some of a version's changes are known. That will do if they are more than a commit lists.
@@ -139,6 +141,9 @@ func (g *gateway) logByNames(ctx context.Context, v view, names *recentNames, pa
 			return nil
 		}
 		changes, err := g.stepBack(ctx, v, version, changed)
+		if errors.Is(err, storeclient.ErrCollected) { // the oldest commit that is kept has no version before it
+			return g.logOldest(ctx, v, version, dir, page)
+		}
 		if err != nil {
 			return err
 		}
@@ -160,6 +165,19 @@ func (g *gateway) logByNames(ctx context.Context, v view, names *recentNames, pa
 			return nil
 		}
 	}
+}
+
+// logOldest adds a commit from its own record.
+func (g *gateway) logOldest(ctx context.Context, v view, version uint64, dir string, page *commitPage) error {
+	end, err := g.stores.At(v.Tenant, version).Commit(ctx)
+	if err != nil {
+		return err
+	}
+	commit, err := g.describe(ctx, v.caller, end, dir, false)
+	if err == nil && len(commit.Changes) > 0 && page.wants(end) {
+		page.add(commit)
+	}
+	return err
 }
 
 // stepBack returns what a version did to some paths, and takes each back to its change before that.

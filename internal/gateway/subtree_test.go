@@ -26,7 +26,7 @@ func TestALogByNamesIsTheLogByScan(t *testing.T) {
 				names, page := &recentNames{keep: keep, onLarge: func() {}}, &commitPage{request: &api.LogRequest{Limit: 7}}
 				err := names.gather(c.Context, at(version), dir)
 				if err == nil {
-					err = g.logByNames(c.Context, at(version), names, page)
+					err = g.logByNames(c.Context, at(version), "", names, page)
 				}
 				if err != nil || page.Next >= version {
 					t.Fatalf("the page at %d goes on at %d, and %v", version, page.Next, err)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 )
 
@@ -61,6 +63,11 @@ func Export(ctx context.Context, cluster *client.Client, dir string, options Exp
 	if err != nil {
 		return nil, err
 	}
+	if version := *cmp.Or(options.At, &w.head); version > first && len(listing) == 0 {
+		if listing, err = w.standIn(version); err != nil {
+			return nil, err
+		}
+	}
 	if at := options.At; at != nil && *at > first && len(listing) == 0 {
 		return nil, fmt.Errorf("version %d is older than the history that the cluster keeps", *at)
 	}
@@ -89,6 +96,15 @@ func Export(ctx context.Context, cluster *client.Client, dir string, options Exp
 		return nil, err
 	}
 	return report, repo.advance(report.Branch, tip.id, written)
+}
+
+// standIn returns a commit for a version that has files, though the log lists none: all that made them are collected.
+func (w *workspace) standIn(version uint64) ([]*api.Commit, error) {
+	top, err := w.List(w.ctx, "", &version)
+	if len(top.GetEntries()) == 0 {
+		return nil, err
+	}
+	return []*api.Commit{{Version: version, Tenant: w.rules.Tenant.Name, UnixNs: time.Now().UnixNano()}}, nil
 }
 
 func openOrCreate(ctx context.Context, dir, branch string) (repository, error) {

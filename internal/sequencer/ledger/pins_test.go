@@ -55,7 +55,7 @@ func (c *cluster) commitSome(count int) {
 	c.pass(3 * time.Second)
 }
 
-func TestKeptChangesInheritTheirRunsPin(t *testing.T) {
+func TestARunHandsAPinnedForkToItsKeptChanges(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.configure(&pb.Configure{KeepVersions: new(uint64(3))}).ok()
 	c.commitSome(5)
@@ -63,7 +63,7 @@ func TestKeptChangesInheritTheirRunsPin(t *testing.T) {
 	same(t, a.amend(&pb.Amend{PinnedVersion: new(uint64(1))}).ok().Horizon, 2) // too late for that one
 	c.commitSome(9)
 	kept := &pb.Body{Size: 1, Inline: []byte("k"), Sha256: make([]byte, 32)}
-	finish := &pb.Finish{Receipt: &api.Receipt{Outcome: api.Aborted, Fork: 14}, KeptChanges: kept}
+	finish := &pb.Finish{Receipt: &api.Receipt{Outcome: api.Aborted, Fork: 2}, KeptChanges: kept}
 	a.call(&pb.Request{Call: &pb.Request_Finish{Finish: finish}}).is(pb.Response_ENDED)
 	c.commitSome(3)
 	same(t, c.follower.marks.Horizon, 2)

@@ -137,11 +137,7 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 		s.dropChunks(r)
 	}
 	if end.KeptChanges != nil {
-		fork := end.Receipt.GetFork()
-		if r.PinnedVersion != nil && !r.DryRun { // the changes may be an earlier attempt's
-			fork = min(fork, *r.PinnedVersion)
-		}
-		s.keepFork(fork)
+		s.keepFork(end.Receipt.GetFork())
 	}
 	s.withdraw(r)
 	s.runs.remove(r)

@@ -175,7 +175,7 @@ func (j *Job) kept(ctx context.Context, end *pb.End) (*pb.Kept, error) {
 	if err := kept.UnmarshalVT(encoded); err != nil || kept.Format != KeptFormat(kept) {
 		return nil, fmt.Errorf("the changes of run %q are in a format that this worker cannot read", run)
 	}
-	return kept, j.Pin(kept.Fork) // the next attempt reads both again
+	return kept, j.Pin(min(kept.Fork, end.Receipt.Fork)) // the next attempt reads both again
 }
 
 // changedMatches returns the matching files that were added, changed or removed between two branches.

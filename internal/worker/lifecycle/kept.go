@@ -26,7 +26,7 @@ const keptBytes = 256 << 20
 // work is a copy of a run's changes. Its run has borrowed the memory.
 type work struct {
 	encoded []byte // a pb.Kept
-	fork    uint64 // the oldest snapshot that any of them was made on
+	fork    uint64 // the oldest snapshot that any of them was made on, or that their agent read
 	ignored branch.Ignored
 	dropped []string
 	empty   bool
@@ -78,6 +78,7 @@ func (s *session) copyWork() (*work, error) {
 
 func (r *Run) encodeWork(kept *pb.Kept, ignored branch.Ignored) (w *work, err error) {
 	w = &work{fork: kept.Fork, ignored: ignored, empty: len(kept.Mutations)+len(kept.Dropped) == 0}
+	w.fork = min(w.fork, cmp.Or(kept.AgentsFork(), w.fork))
 	for _, m := range kept.Mutations {
 		if m.Body != nil {
 			_, _ = r.place(nil, storeclient.Upload{Body: m.Body, Data: m.Body.Inline}, true) // only a Source can fail

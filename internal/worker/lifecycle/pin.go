@@ -10,7 +10,7 @@ import (
 // Pins
 //
 // By itself the leader keeps history only back to the fork of a run's current attempt. Whatever may read an older version,
-// now or in a later attempt, pins it first. A pin lasts as long as the run, and then as long as its kept changes.
+// now or in a later attempt, pins it first. A pin lasts as long as the run. Kept changes then hold the receipt's fork.
 
 // pinFrom keeps a version and all after it, or as many as are left. It returns the oldest that it keeps.
 func (s *session) pinFrom(version uint64) (uint64, error) {
