@@ -65,11 +65,19 @@ func (c *Client) DeliverSubmitOrRefresh() (Delivery, error) { return c.delivered
 // Acknowledge implements Deliverer.
 func (c *Client) Acknowledge(serial uint64) error { return c.do("acknowledge", decimal(int64(serial))) }
 
+// AcknowledgeOnExit is Acknowledge for a process whose output counts only if it then exits 0.
+func (c *Client) AcknowledgeOnExit(serial uint64) error {
+	return c.do("acknowledge_on_exit", decimal(int64(serial)))
+}
+
 // LastRefresh returns again the last result of Refresh or SubmitOrRefresh that was not empty.
 func (c *Client) LastRefresh() ([]Stale, error) {
-	delivery, err := c.delivered("last_refresh")
+	delivery, err := c.LastDelivery()
 	return delivery.Stale, err
 }
+
+// LastDelivery is LastRefresh, with the serial.
+func (c *Client) LastDelivery() (Delivery, error) { return c.delivered("last_refresh") }
 
 // delivered makes a call whose result is a serial, a summary, and then six fields for each stale name.
 func (c *Client) delivered(verb string) (delivery Delivery, err error) {
@@ -90,12 +98,13 @@ func (c *Client) delivered(verb string) (delivery Delivery, err error) {
 // SummarySize is a size for Summarize that suits a model: about 2,000 tokens.
 const SummarySize = 8000
 
-// Summarize returns the result of a refresh as text. It names every path, and then fits as many diffs into about size
-// bytes as it can: first those of dropped edits, and then the shortest. With size 0 it leaves nothing out.
+// Summarize returns the result of a refresh as text. It names every path, and fits as many diffs into size bytes as it
+// can: first those of dropped edits, which no list of names crowds out, and then the shortest. With size 0 it leaves nothing out.
 func Summarize(stale []Stale, size int) string {
 	shown := make([]bool, len(stale))
 	order := make([]int, len(stale))
-	room := size
+	const heading = "# These changed too. `branchyard refresh --last PATH...` prints their diffs.\n"
+	room, roomForDropped := size-len(heading), size
 	for i, item := range stale {
 		order[i] = i
 		room -= len(item.brief())
@@ -111,9 +120,10 @@ func Summarize(stale []Stale, size int) string {
 		return cmp.Or(rank(a)-rank(b), len(a.Diff)+len(a.OwnDiff)-len(b.Diff)-len(b.OwnDiff))
 	})
 	for _, i := range order {
-		if more := len(stale[i].whole()) - len(stale[i].brief()); size == 0 || more <= room {
+		length := len(stale[i].whole())
+		if more := length - len(stale[i].brief()); size == 0 || more <= room || stale[i].Dropped && length <= roomForDropped {
 			shown[i] = true
-			room -= more
+			room, roomForDropped = room-more, roomForDropped-length
 		}
 	}
 	var whole, brief strings.Builder
@@ -127,7 +137,6 @@ func Summarize(stale []Stale, size int) string {
 	if brief.Len() == 0 {
 		return whole.String()
 	}
-	const heading = "# These changed too. `branchyard refresh --last PATH...` prints their diffs.\n"
 	return whole.String() + heading + brief.String()
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -55,6 +56,12 @@ func (b *Branch) Exec(ctx context.Context, command []string, stdin io.Reader, st
 	request := &api.ExecRequest{Id: b.ID, Call: NewID(), Command: command, HasInput: stdin != nil}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	kill := sync.OnceFunc(func() {
+		killing, cancel := context.WithTimeout(context.WithoutCancel(ctx), killPatience)
+		defer cancel()
+		_, _ = unary(killing, b.client, service.ExecInput, &api.ExecInputRequest{Id: b.ID, Call: request.Call, Kill: true}) // its cause says more
+	})
+	defer context.AfterFunc(ctx, kill)() // a Write may be waiting
 	if stdin != nil {
 		go func() {
 			if err := b.feed(ctx, request.Call, stdin); err != nil {
@@ -80,9 +87,7 @@ func (b *Branch) Exec(ctx context.Context, command []string, stdin io.Reader, st
 		}
 		switch {
 		case err != nil:
-			killing, cancel := context.WithTimeout(context.WithoutCancel(ctx), killPatience)
-			defer cancel()
-			_, _ = unary(killing, b.client, service.ExecInput, &api.ExecInputRequest{Id: b.ID, Call: request.Call, Kill: true}) // err says more
+			kill()
 			return 0, cmp.Or(context.Cause(ctx), err)
 		case reply.Receipt != nil:
 			return 0, &EndedError{reply.Receipt}

@@ -163,3 +163,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [final-check-of-0.4](final-check-of-0.4.md) | Do the promises hold with the new features in the load, while zones fail? |
 | [first-day-trial](first-day-trial.md) | Do 50 slow coding agents land on a real repository? |
 | [dashboard](dashboard.md) | How does the dashboard stay current, advise a rule and know a share? What does a time mean in `--since`? |
+| [unheard-replies](unheard-replies.md) | When does a reply to an agent count as heard? |

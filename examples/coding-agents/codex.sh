@@ -16,6 +16,7 @@ features = { plugins = false, apps = false, shell_snapshot = false }
 model_provider = "api"
 model_providers.api = { name = "api", base_url = "${OPENAI_BASE_URL:-https://api.openai.com/v1}", env_key = "OPENAI_API_KEY" }
 hooks.PostToolUse = [{ hooks = [{ type = "command", command = "branchyard refresh --hook", timeout = 3600 }] }]
+hooks.Stop = [{ hooks = [{ type = "command", command = "branchyard refresh --hook", timeout = 3600 }] }]
 END
 
 codex() {

@@ -97,26 +97,51 @@ func (d *data) pending(mailbox string) (receive *pb.Mutation, sends []*pb.Mutati
 }
 
 // takeCommitted notes that the branch has received one more of a mailbox's committed messages.
-func (d *data) takeCommitted(mailbox string) error {
-	if receive, _ := d.pending(mailbox); receive != nil {
-		receive.Amount++
-		return nil
+func (d *data) takeCommitted(mailbox string) (putBack func() bool, err error) {
+	receive, _ := d.pending(mailbox)
+	if receive == nil {
+		receive = &pb.Mutation{Op: pb.Mutation_RECEIVE, Key: mailbox}
+		if err := d.add(mailboxKind, receive); err != nil {
+			return nil, err
+		}
 	}
-	return d.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_RECEIVE, Key: mailbox, Amount: 1})
+	receive.Amount++
+	count := receive.Amount
+	return func() bool {
+		if current, _ := d.pending(mailbox); current != receive { // all have been dropped
+			return true
+		} else if receive.Amount != count {
+			return false
+		}
+		receive.Amount--
+		d.cancel(mailboxKind+mailbox, func(m *pb.Mutation) bool { return m == receive && m.Amount == 0 })
+		return true
+	}, nil
 }
 
 // takeOwn cancels the branch's oldest send to a mailbox, and returns its message.
-func (d *data) takeOwn(mailbox string) (message []byte, found bool) {
+func (d *data) takeOwn(mailbox string) (message []byte, putBack func() bool) {
 	_, sends := d.pending(mailbox)
 	if len(sends) == 0 {
-		return nil, false
+		return nil, nil
 	}
 	message = sends[0].Value
 	d.void(sends[0])
 	all := d.byName[mailboxKind+mailbox]
 	sends[0] = all[0] // the receipt moves up, if there is one
 	d.byName[mailboxKind+mailbox] = all[1:]
-	return message, true
+	return message, func() bool {
+		if d.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_SEND, Key: mailbox, Value: message}) != nil {
+			return false
+		}
+		_, sends := d.pending(mailbox)
+		for _, list := range [][]*pb.Mutation{d.mutations, sends} { // it is still the oldest
+			send := list[len(list)-1]
+			copy(list[1:], list)
+			list[0] = send
+		}
+		return true
+	}
 }
 
 // unreceived returns up to limit of a snapshot's messages that the branch has not received, after skipping some.
@@ -136,34 +161,52 @@ func (b *Branch) peek(mailbox string, key keys.Key, skip, limit int) ([][]byte, 
 
 // Receive implements agent.Calls. Only a receive that finds no committed message conflicts with sends.
 func (b *Branch) Receive(name string) (message []byte, found bool, err error) {
+	message, putBack, err := b.Take(name)
+	return message, putBack != nil, err
+}
+
+// Take is Receive for a caller that may fail to pass the message on. putBack is nil if there is none.
+// It reports false if that is too late, since a commit can take only the oldest messages, and a later one has been taken.
+func (b *Branch) Take(name string) (message []byte, putBack func() bool, err error) {
 	err = b.do(nil, "receive from", name, func() error {
 		fullName, err := b.openMailbox(name, true)
 		if err == nil {
-			message, found, err = b.receive(fullName)
+			message, putBack, err = b.receive(fullName)
 		}
 		return err
 	})
-	return message, found, err
+	return message, b.locking(putBack), err
 }
 
-func (b *Branch) receive(mailbox string) (message []byte, found bool, err error) {
+func (b *Branch) locking(putBack func() bool) func() bool {
+	if putBack == nil {
+		return nil
+	}
+	return func() bool {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.sealed == nil && putBack()
+	}
+}
+
+func (b *Branch) receive(mailbox string) (message []byte, putBack func() bool, err error) {
 	messages, err := b.peek(mailbox, keys.Oldest(mailbox), 0, 1)
 	if err == nil && len(messages) == 0 {
 		messages, err = b.peek(mailbox, keys.Newest(mailbox), 0, 1)
 	}
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	} else if len(messages) == 0 {
-		message, found = b.data.takeOwn(mailbox)
-		return message, found, nil
+		message, putBack = b.data.takeOwn(mailbox)
+		return message, putBack, nil
 	}
-	err = b.data.takeCommitted(mailbox)
-	return messages[0], err == nil, err
+	putBack, err = b.data.takeCommitted(mailbox)
+	return messages[0], putBack, err
 }
 
-// Poll is one step of waiting for a message. It is Receive if one is there, at the branch's snapshot or at the head, to
+// Poll is one step of waiting for a message. It is Take if one is there, at the branch's snapshot or at the head, to
 // which the branch then advances. Otherwise it records nothing, so the caller must not tell the agent that it found none.
-func (b *Branch) Poll(judge Judge, name string) (message []byte, found bool, err error) {
+func (b *Branch) Poll(judge Judge, name string) (message []byte, putBack func() bool, err error) {
 	err = b.do(nil, "wait for", name, func() error {
 		fullName, err := b.openMailbox(name, true)
 		if err != nil {
@@ -179,18 +222,18 @@ func (b *Branch) Poll(judge Judge, name string) (message []byte, found bool, err
 		if _, sends := b.data.pending(fullName); err != nil || !there && len(sends) == 0 {
 			return err
 		} else if !there {
-			message, found, err = b.receive(fullName)
+			message, putBack, err = b.receive(fullName)
 			return err
 		}
 		// Recording the read may move the snapshot again, to where another run has taken the message.
 		messages, err := b.peek(fullName, keys.Oldest(fullName), 0, 1)
 		if len(messages) > 0 {
-			err = b.data.takeCommitted(fullName)
-			message, found = messages[0], err == nil
+			message = messages[0]
+			putBack, err = b.data.takeCommitted(fullName)
 		}
 		return err
 	})
-	return message, found, err
+	return message, b.locking(putBack), err
 }
 
 // reachMessage reports whether the snapshot has a message to receive, after advancing it if only the head has one.

@@ -31,13 +31,19 @@ func TestAMailboxIsAQueueWhateverWasCommittedOrWaitedFor(t *testing.T) {
 				must(t, b.Send("box", []byte(queue[len(queue)-1])))
 				continue
 			}
-			take := b.Receive
+			take := b.Take
 			if step == "poll" {
-				take = func(name string) ([]byte, bool, error) { return b.Poll(w, name) }
+				take = func(name string) ([]byte, func() bool, error) { return b.Poll(w, name) }
 			}
-			message, found, err := take("box")
+			message, putBack, err := take("box")
+			found := putBack != nil
 			if err != nil || found != (len(queue) > 0) || found && string(message) != queue[0] {
 				r.Fatalf("%s gave %q, %v, %v from %q", step, message, found, err, queue)
+			}
+			if found && rapid.Bool().Draw(r, "unheard") {
+				if !putBack() {
+					r.Fatalf("%q could not be put back", message)
+				}
 			} else if found {
 				queue = queue[1:]
 			}

@@ -56,8 +56,8 @@ func (d *deliveries) full() bool {
 	return size > maxPendingBytes
 }
 
-func (d *deliveries) latest() []agent.Stale {
+func (d *deliveries) latest() agent.Delivery {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.last
+	return agent.Delivery{Stale: d.last, Serial: d.acknowledged + uint64(len(d.pending))}
 }

@@ -19,6 +19,18 @@ func (r *Run) UsesMailbox(name string) bool {
 	return used
 }
 
-func (k socket) Poll(mailbox string) ([]byte, bool, error) {
-	return k.Branch.Poll(judge{k.session}, mailbox)
+func (k socket) Take(mailbox string, polling bool) ([]byte, func(), error) {
+	take := k.Branch.Take
+	if polling {
+		take = func(name string) ([]byte, func() bool, error) { return k.Poll(judge{k.session}, name) }
+	}
+	message, putBack, err := take(mailbox)
+	if putBack == nil {
+		return nil, nil, err
+	}
+	return message, func() {
+		if !putBack() {
+			k.session.unheard.Store(true)
+		}
+	}, nil
 }

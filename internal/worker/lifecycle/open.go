@@ -56,6 +56,7 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 	if s.submitting.Load() { // a refresh has stopped the supervisor
 		return nil
 	}
+	s.settleReplies()()
 	if pending := s.deliveries.again(); len(pending.Stale) > 0 {
 		s.deliveries.acknowledge(pending.Serial) // a conflict is kept until a caller has heard of it
 		return o.conflict(pending.Stale)

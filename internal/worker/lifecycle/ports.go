@@ -140,16 +140,18 @@ type Socket interface {
 	agent.Calls
 	agent.Repairer
 	agent.Deliverer
-	// LastRefresh is agent.Client's.
-	LastRefresh() ([]agent.Stale, error)
+	// LastDelivery is agent.Client's.
+	LastDelivery() (agent.Delivery, error)
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
 	// RestartUnheard says that whoever called Submit or SubmitOrRestart had gone before the next attempt began.
 	RestartUnheard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
-	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.
-	Poll(mailbox string) (message []byte, found bool, err error)
+	// Take receives a message. If there is none, putBack is nil, and one that is polling has read nothing.
+	Take(mailbox string, polling bool) (message []byte, putBack func(), err error)
+	// SealUnder has hold called before the branch is sealed, and release afterwards.
+	SealUnder(hold func() (release func()))
 }
 
 // Exit says how a command ended.

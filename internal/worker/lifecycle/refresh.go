@@ -13,7 +13,7 @@ func (k socket) SubmitOrRefresh() ([]agent.Stale, error) {
 	return agent.Receive(k, k.DeliverSubmitOrRefresh)
 }
 
-func (k socket) LastRefresh() ([]agent.Stale, error) { return k.session.deliveries.latest(), nil }
+func (k socket) LastDelivery() (agent.Delivery, error) { return k.session.deliveries.latest(), nil }
 
 func (k socket) Acknowledge(serial uint64) error {
 	k.session.deliveries.acknowledge(serial)

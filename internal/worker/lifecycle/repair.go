@@ -44,6 +44,7 @@ func (s *session) sealWork() error {
 	if s.effects != nil {
 		return nil
 	}
+	defer s.settleReplies()()
 	if why := s.undone(); why != "" {
 		if s.start.stale && !s.repairedByCommand && !s.mended.Load() && !s.unheard.Load() {
 			return s.staleSnapshot(s.inheritedConflicts(), true)
@@ -73,7 +74,7 @@ func (s *session) sealWork() error {
 func (s *session) undone() string {
 	switch owed := s.branch.Owed(); {
 	case s.unheard.Load():
-		return "it did not wait to hear that its branch had started again"
+		return "it did not wait to hear that its branch had started again, or had taken a message"
 	case len(s.deliveries.again().Stale) > 0:
 		return "it did not acknowledge the result of a refresh"
 	case len(owed) > 0 && (!s.dry() || s.repairedByCommand):
@@ -259,6 +260,16 @@ func (k socket) RestartUnheard() {
 	if s := k.session; s.start.restarted || !s.branch.Unheard() {
 		s.unheard.Store(true)
 	}
+}
+
+func (k socket) SealUnder(hold func() (release func())) { k.session.replies.Store(&hold) }
+
+// settleReplies has the calls undone whose replies nobody has read. No message is taken until release.
+func (s *session) settleReplies() (release func()) {
+	if hold := s.replies.Load(); hold != nil {
+		return (*hold)()
+	}
+	return func() {}
 }
 
 var errSubmitting = fmt.Errorf("the branch is being submitted already: %w", syscall.EINVAL)

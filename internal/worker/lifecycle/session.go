@@ -75,6 +75,8 @@ type session struct {
 	misfit *builtin.Diverged // the part of an apply that was left to the repair command
 
 	repairedByCommand bool // another program than the agent has been given a conflict
+	// replies is what the socket's server has given SealUnder.
+	replies atomic.Pointer[func() (release func())]
 	// repairNews has what that program has been told.
 	repairNews deliveries
 	finished   bool // the branch is sealed, and nothing of its work is left to repair

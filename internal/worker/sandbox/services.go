@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"syscall"
 
 	"github.com/branchyard/branchyard/internal/base/poller"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
@@ -37,7 +38,8 @@ func (s *sandbox) serveSocket(ctx context.Context, fd int, command *Command) {
 		return // the program finds its connection closed
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	// It is not closed yet, so that its server can still ask whether the last reply was read. A connected socket can always be shut down.
+	defer context.AfterFunc(ctx, func() { conn.Use(func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_RDWR) }) })()
 	if command.Socket != nil {
 		command.Socket(conn)
 	}

@@ -26,16 +26,18 @@ type Branch interface {
 	agent.Calls
 	agent.Repairer
 	agent.Deliverer
-	// LastRefresh is agent.Client's.
-	LastRefresh() ([]agent.Stale, error)
+	// LastDelivery is agent.Client's.
+	LastDelivery() (agent.Delivery, error)
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
 	// RestartUnheard says that whoever called Submit or SubmitOrRestart had gone before the next attempt began.
 	RestartUnheard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
-	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.
-	Poll(mailbox string) (message []byte, found bool, err error)
+	// Take receives a message. If there is none, putBack is nil, and one that is polling has read nothing.
+	Take(mailbox string, polling bool) (message []byte, putBack func(), err error)
+	// SealUnder has hold called before the branch is sealed, and release afterwards.
+	SealUnder(hold func() (release func()))
 }
 
 // Server serves one program's connections.
@@ -49,6 +51,10 @@ type Server struct {
 	Refused func(error)
 	// One large request or reply is in memory at a time, however many connections there are.
 	large sync.Mutex
+
+	settling sync.Mutex
+	stakes   []*stake
+	exiting  *exiting
 }
 
 // Serve answers one connection's requests in order, until it closes or sends something that is not a frame.
@@ -66,36 +72,60 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		if err != nil {
 			return
 		}
-		var reply fields
-		if string(request[0]) == waitVerb {
-			reply = s.receiveWait(request[1:], connection, meter)
-		} else {
-			meter.lock()
-			reply = s.answer(string(request[0]), request[1:])
+		reply, stake := s.call(string(request[0]), request[1:], connection, meter)
+		sent, err := s.deliver(reply, connection, meter)
+		if stake != nil {
+			if sent {
+				err = stake.await(reader)
+			} else {
+				stake.decide(true)
+			}
+			s.large.Lock()
+			s.settle()
+			s.large.Unlock()
 		}
-		if s.deliver(string(request[0]), reply, connection, meter) != nil {
+		if err != nil {
 			return
 		}
 	}
 }
 
-// deliver sends a reply. The branch hears if it told of a repair or a restart, and did not get through.
-func (s *Server) deliver(verb string, reply fields, connection io.Writer, meter *meter) error {
-	defer meter.reset()
-	restarted := (verb == restartVerb || verb == submitVerb) && len(reply) > 1 && string(reply[0]) == "ok"
-	var refusal error
-	if size(reply) > largeFrame {
-		if refusal = meter.cover(size(reply)); refusal != nil {
-			reply = s.refuse(refusal)
+// call answers a request. It has a stake if the reply must be heard.
+func (s *Server) call(verb string, arguments fields, connection io.Writer, meter *meter) (fields, *stake) {
+	if verb == waitVerb {
+		return s.receiveWait(arguments, connection, meter)
+	}
+	meter.lock()
+	s.settle()
+	switch verb {
+	case receiveVerb:
+		return s.receive(arguments, connection)
+	case onExitVerb:
+		return s.acknowledgeOnExit(arguments, connection), nil
+	case acknowledgeVerb:
+		if _, err := connection.Write(nil); err != nil { // it gave up before it had passed the result on
+			return failure(err), nil
 		}
-	} else if !restarted { // otherwise no other call may come first
+	}
+	reply := s.answer(verb, arguments)
+	if (verb == restartVerb || verb == submitVerb) && len(reply) > 1 && string(reply[0]) == "ok" {
+		s.settling.Lock()
+		defer s.settling.Unlock()
+		return reply, s.putAtStake(connection, s.Branch.RestartUnheard)
+	}
+	return reply, nil
+}
+
+// deliver sends a reply, or else says that there is no memory for it.
+func (s *Server) deliver(reply fields, connection io.Writer, meter *meter) (sent bool, err error) {
+	defer meter.reset()
+	if size(reply) <= largeFrame {
 		meter.reset()
+	} else if refusal := meter.cover(size(reply)); refusal != nil {
+		return false, send(connection, s.refuse(refusal))
 	}
-	err := send(connection, reply)
-	if (err != nil || refusal != nil) && restarted {
-		s.Branch.RestartUnheard()
-	}
-	return err
+	err = send(connection, reply)
+	return err == nil, err
 }
 
 // Each write wakes the agent, so a reply should leave in one. The buffers are shared, since most agents are thinking.

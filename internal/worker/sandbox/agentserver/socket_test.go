@@ -22,6 +22,7 @@ import (
 type losing struct{ *branch.Branch }
 
 func (losing) ExpectRepair() error             { return nil }
+func (losing) SealUnder(func() func())         {}
 func (losing) RestartUnheard()                 {}
 func (losing) SubmitOrRestart() (bool, error)  { return true, nil }
 func (l losing) Stale() ([]agent.Stale, error) { return l.Submit() }
@@ -30,7 +31,7 @@ func (losing) Submit() ([]agent.Stale, error) {
 }
 
 func (losing) Acknowledge(uint64) error                          { return nil }
-func (l losing) LastRefresh() ([]agent.Stale, error)             { return l.Refresh() }
+func (l losing) LastDelivery() (agent.Delivery, error)           { return l.DeliverRefresh() }
 func (l losing) SubmitOrRefresh() ([]agent.Stale, error)         { return l.Refresh() }
 func (l losing) DeliverSubmitOrRefresh() (agent.Delivery, error) { return l.DeliverRefresh() }
 func (l losing) DeliverRefresh() (agent.Delivery, error) {
@@ -165,4 +166,10 @@ func TestLargeFramesNeedMemory(t *testing.T) {
 	}
 }
 
-func (l losing) Poll(mailbox string) ([]byte, bool, error) { return l.Receive(mailbox) }
+func (l losing) Take(mailbox string, _ bool) ([]byte, func(), error) {
+	message, putBack, err := l.Branch.Take(mailbox)
+	if putBack == nil {
+		return nil, nil, err
+	}
+	return message, func() { putBack() }, nil
+}

@@ -71,7 +71,6 @@ var verbs = map[string]struct {
 	}},
 
 	"send":     {2, func(b Branch, f fields) (fields, error) { return nil, b.Send(string(f[0]), f[1]) }},
-	"receive":  {1, func(b Branch, f fields) (fields, error) { return optional(b.Receive(string(f[0]))) }},
 	"messages": {1, func(b Branch, f fields) (fields, error) { return b.Messages(string(f[0])) }},
 
 	"expect_repair": {0, func(b Branch, _ fields) (fields, error) { return nil, b.ExpectRepair() }},
@@ -84,20 +83,25 @@ var verbs = map[string]struct {
 
 	"refresh":           {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.DeliverRefresh()) }},
 	"submit_or_refresh": {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.DeliverSubmitOrRefresh()) }},
-	"last_refresh": {0, func(b Branch, _ fields) (fields, error) {
-		stale, err := b.LastRefresh()
-		return deliveryFields(agent.Delivery{Stale: stale}, err)
-	}},
-	"acknowledge": {1, func(b Branch, f fields) (fields, error) {
-		serial, err := strconv.ParseUint(string(f[0]), 10, 64)
+	"last_refresh":      {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.LastDelivery()) }},
+	acknowledgeVerb: {1, func(b Branch, f fields) (fields, error) {
+		serial, err := parseSerial(f[0])
 		if err != nil {
-			return nil, invalid(fmt.Errorf("%.40q is not the serial of a refresh", f[0]))
+			return nil, err
 		}
 		return nil, b.Acknowledge(serial)
 	}},
 }
 
-const submitVerb, restartVerb = "submit", "submit_or_restart"
+const submitVerb, restartVerb, acknowledgeVerb = "submit", "submit_or_restart", "acknowledge"
+
+func parseSerial(field []byte) (uint64, error) {
+	serial, err := strconv.ParseUint(string(field), 10, 64)
+	if err != nil {
+		return 0, invalid(fmt.Errorf("%.40q is not the serial of a refresh", field))
+	}
+	return serial, nil
+}
 
 // numbered parses a call's second argument.
 func numbered(call func(Branch, fields, int64) (fields, error)) func(Branch, fields) (fields, error) {
