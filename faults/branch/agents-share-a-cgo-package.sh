@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Agents share Go's build cache, whose keys leave out a header in another folder than the package's.
-# Each agent must build with its own header, depend on it, and still find the standard library and pure Go compiled.
+# Each agent must build with its own header, depend on it, and still find compiled the pure Go, and all of the standard library that has no C.
 # With CASE=old-go the go command ignores GOCACHEPROG, as it does before 1.24. It must be as right, but builds cold.
 # Other cases: old-go
 . "$(dirname "$0")/../lib.sh"
@@ -20,7 +20,7 @@ go=go; [ -z "${CASE:-}" ] || go='env -u GOCACHEPROG go'
 must by run --dry-run -- sh -ec "sed -i s/1/2/ include/*; $go run ./cmd; $go vet ./c"
 land "$go run -v ./cmd 2>log; $go run -v ./cmd 2>again"
 [ "$(by cat log | tail -n 1)" = '1 1' ] || fail "the headers have 1, and $(by cat log | tail -n 1) landed"
-[ -n "${CASE:-}" ] || ! by cat log | grep -E '^(runtime|m/pure)' || fail "the build was cold"
+[ -n "${CASE:-}" ] || ! by cat log | grep -vx runtime/cgo | grep -E '^(runtime|m/pure)' || fail "the build was cold"
 ! by cat again | grep ^m/ || fail "one command compiled a package twice"
 by run --dry-run -- sh -c "echo 'half an edit' >include/c.h; $go vet ./c" 2>&1 | grep 'half an edit' || fail "go vet missed a broken header"
 

@@ -9,3 +9,5 @@
 **Fix.** Agents [share only entries whose keys cover their inputs](../cold-checks.md), at the cost given there. The keys also name the sandbox's root.
 
 **Test.** `faults/contracts/go-package-outlives-its-image.sh` and `TestCommandsShareOnlyGoEntriesWhoseKeysCoverTheirInputs`.
+
+**Changed test.** `faults/branch/agents-share-a-cgo-package.sh` asked for `runtime/cgo` to be shared, which includes system headers. It still asks that of the rest.

@@ -12,3 +12,4 @@
 
 **Changed tests.** Those that asked for a warm check now ask for an empty cache, which is stricter: `TestACheckGetsOnlyWhatALandedCheckLeft`, `TestNoCacheChangesAChecksVerdict`, `TestACheckRepeatsNoGoTestsVerdict`,
 `TestACheckSharesNoSecondWithItsCacheAndHasNoFileInTheFuture`, `TestTheCachesOfATenantsChecksShareOneLimit` and `TestACheckoutIsNewerThanItsCacheAndOlderThanItsWrites`.
+`faults/branch/check-misses-a-cgo-header.sh` no longer asks for a warm build, and asks that the check name the broken header.
