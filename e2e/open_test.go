@@ -225,15 +225,13 @@ func TestOpenBranchOfATenant(t *testing.T) {
 	}
 	contains(t, c.ok("diff", b.id), "+reviewed")
 
-	// Without cgroups, the allocation fails instead. Either way it is as for a run.
+	// Without cgroups, the allocation fails instead. Either way the branch goes on.
 	const hoard = `python3 -c 'b"x" * (400 << 20)' || true`
 	c.ok("tenant", "set", "small", "--memory", "128MiB")
 	b = c.open("--tenant", "small")
 	b.try(b.script(hoard)...)
 	b.try("branch", "commit", b.id)
-	if got, want := c.receipt(b.id), c.run(hoard, "--tenant", "small"); got.Outcome != want.Outcome || got.Reason != want.Reason {
-		t.Errorf("got %v, where a run gets %v", got, want)
-	}
+	ended(t, c.receipt(b.id), api.Committed, "")
 
 	// The operator's branch has only the default tenant's rights.
 	c.ok("tenant", "set", "default", "--write-prefix", "mine")

@@ -11,3 +11,4 @@
 **Test.** `faults/admitted/killed-step-lands-half.sh` and `TestAnAgentThatLostAProcessCommitsOnlyIfItSubmits`.
 
 **Changed tests.** The run `goes-on` in `e2e/memory_test.go` had to commit, and must now be killed and then applied. `TestASnapshotCarriesItsSandbox` compares the same output of a dry run, without its exit code.
+`TestOpenBranchOfATenant` asked such a branch to end as a run does, and now asks it to commit.
