@@ -21,8 +21,8 @@ Asking for a read of the content in place of a lookup was not built. The mount s
 An agent that has been told and then finishes has decided which writes still matter, so the copies go then. They are in memory, up to 256 MiB a branch. Past that, or if memory is short,
 only the name is kept, which still stops `apply`. Kept changes that have any are in a format that 0.4 refuses to apply.
 
-A run from a snapshot, and an open branch, also copy all of their changes at each conflict, since the branch may be lost with no rerun to follow. A run from a snapshot is no longer stopped early,
-so an attempt that is doomed by its own reads runs to its end.
+A run from a snapshot, and an open branch, also copy all of their changes at each conflict, since the branch may be lost with no rerun to follow. No inherited read stops a run early.
+At first no read at all did, which left a doomed attempt running and failed `faults/store/snapshot-collected-before-second-attempt.sh`.
 
 ## Restored snapshots
 

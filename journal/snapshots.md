@@ -36,7 +36,7 @@ The leader remembers changes only back to the oldest live fork, and calls any ol
 | replay the history since | an hour at 4,000 commits a second is 14 million commits |
 | **compare each read with the stores at the head** | one lookup for each read |
 
-The leader is asked first, and its verdict stands wherever it has one. Files are compared by version, and values by content. An entry of a merged file is known
+The leader is asked first, and its verdict stands wherever it has one. Files and values are compared by version, and mailboxes by position. An entry of a merged file is known
 only by its hash, so it holds only if the whole file does. Edits are merged into the head before the agent starts, since the leader has forgotten those too.
 
 A run with stale inherited reads is not stopped early, because a slow agent might not yet have called `refresh`. Nor does it start again on an empty branch:

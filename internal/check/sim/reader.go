@@ -110,6 +110,14 @@ func (r reader) ReadRange(ctx context.Context, path string, file *pb.Entry, offs
 	return reply.GetData(), err
 }
 
+func (r reader) Value(ctx context.Context, space pb.Space, name string) (*pb.Entry, error) {
+	entries, err := r.lookup(ctx, space, []string{name}, false)
+	if err != nil {
+		return nil, err
+	}
+	return entries[0], nil
+}
+
 // Messages relies on the workload's mailboxes fitting in one reply.
 func (r reader) Messages(ctx context.Context, mailbox string, skip, limit int) (messages [][]byte, total int, err error) {
 	entries, err := r.lookup(ctx, pb.Space_MAILBOXES, []string{mailbox}, false)

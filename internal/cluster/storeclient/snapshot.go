@@ -107,6 +107,15 @@ func (s Snapshot) ContextList(ctx context.Context, prefix string, values bool) (
 	return collect(s.Keys(ctx, pb.Space_CONTEXT, prefix, "", values))
 }
 
+// Value returns the entry of a context key, a counter or a mailbox, without its content.
+func (s Snapshot) Value(ctx context.Context, space pb.Space, name string) (*pb.Entry, error) {
+	entries, err := s.lookup(ctx, space, []string{name}, false)
+	if err != nil {
+		return nil, err
+	}
+	return entries[0], nil
+}
+
 // Counter returns a counter's value, which is zero if nothing was ever added.
 func (s Snapshot) Counter(ctx context.Context, key string) (*big.Int, error) {
 	entries, err := s.lookup(ctx, pb.Space_COUNTERS, []string{key}, true)

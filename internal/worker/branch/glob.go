@@ -1,7 +1,9 @@
 package branch
 
 import (
+	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -24,7 +26,9 @@ type Match struct {
 // order. "*" stays within a name and "**" does not. It reads only the directories that could hold a match.
 func (b *Branch) Glob(pattern string) ([]Match, error) {
 	return call(b, nil, "match", pattern, func() (matches []Match, err error) {
-		pattern = strings.Trim(strings.TrimPrefix(pattern, "./"), "/")
+		if pattern = CleanPattern(pattern); pattern == ".." || strings.HasPrefix(pattern, "../") {
+			return nil, errors.New("it leads out of the workspace")
+		}
 		if err := limits.Check("a pattern's length", int64(len(pattern)), limits.PathLength); err != nil {
 			return nil, err
 		} else if !doublestar.ValidatePattern(pattern) {
@@ -73,6 +77,11 @@ func (b *Branch) Glob(pattern string) ([]Match, error) {
 		}
 		return matches, err
 	})
+}
+
+// CleanPattern spells a pattern as the branch spells paths. An absolute one may begin with a sandbox's mount point.
+func CleanPattern(pattern string) string {
+	return strings.Trim(strings.TrimPrefix(path.Clean(pattern)+"/", "/workspace/"), "/")
 }
 
 // IsLiteral reports whether a pattern names just one path.

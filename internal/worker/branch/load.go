@@ -58,7 +58,10 @@ func (b *Branch) resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, 
 	err = b.reachHead()
 	conflict, lost := errors.AsType[*Conflict](err)
 	if !lost || b.failure != nil {
-		b.guard.StopEarly, b.debts = stopEarly, unpaid
+		// A new attempt would inherit the same reads, so none of them may stop this one. Unexplained covers no search
+		// and no reserving attempt.
+		b.guard.Unexplained = slices.Concat(b.guard.Unexplained, b.servedKeys())
+		b.guard.StopEarly, b.debts = stopEarly && !b.guard.Reserving && len(b.searches) == 0, unpaid
 		return nil, err
 	}
 	b.discard()
@@ -273,6 +276,9 @@ func (b *Branch) loadDebts(saved *pb.SavedBranch) {
 	}
 	for _, item := range saved.Debts {
 		d := &debt{Stale: LoadStale(item.Stale)[0]}
+		if d.Version > saved.Version { // release 0.4 restored it with another cluster's version
+			d.Version = 0
+		}
 		if item.Search > 0 {
 			d.search = b.searches[item.Search-1]
 			b.owedSearches = append(b.owedSearches, d.search)

@@ -1,10 +1,8 @@
 package branch
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -149,23 +147,13 @@ func (c oldReads) sameValue(key keys.Key, name string) (bool, error) {
 	case keys.Policy():
 		return c.world.Settings().PolicyVersion <= c.version, nil
 	case keys.Oldest(short):
-		receive, _ := c.data.pending(short)
-		if _, listed := c.otherNames[keys.Newest(short)]; !listed {
-			return c.sameMessages(short, max(1, int(receive.GetAmount())))
-		}
-		return c.sameMessages(short, math.MaxInt)
+		return c.sameEntry(pb.Space_MAILBOXES, short, (*pb.Entry).GetOldest)
 	case keys.Newest(short):
-		return c.sameMessages(short, math.MaxInt)
+		return c.sameEntry(pb.Space_MAILBOXES, short, (*pb.Entry).GetNext)
 	case keys.Counter(short):
-		return c.sameAtBoth(func(at Snapshot) (string, error) {
-			value, err := at.Counter(c.ctx, short)
-			return value.String(), err
-		})
+		return c.sameEntry(pb.Space_COUNTERS, short, c.changedAt)
 	case keys.Context(short):
-		return c.sameAtBoth(func(at Snapshot) (string, error) {
-			value, found, err := at.ContextGet(c.ctx, short)
-			return fmt.Sprint(found, string(value)), err
-		})
+		return c.sameEntry(pb.Space_CONTEXT, short, c.changedAt)
 	case keys.ContextRange(dir + "/"):
 		return c.sameAtBoth(func(at Snapshot) (string, error) {
 			entries, err := at.ContextList(c.ctx, keys.Child(dir, ""), false)
@@ -191,21 +179,18 @@ func (c oldReads) sameAtBoth(describe func(Snapshot) (string, error)) (bool, err
 	return was == is, err
 }
 
-// sameMessages compares so many of a mailbox's oldest messages.
-func (c oldReads) sameMessages(mailbox string, count int) (bool, error) {
-	for skip := 0; skip < count; skip += messagePage {
-		limit := min(messagePage, count-skip)
-		was, _, err := c.snapshot.Messages(c.ctx, mailbox, skip, limit)
-		if err != nil {
-			return false, err
-		}
-		is, _, err := c.head.Messages(c.ctx, mailbox, skip, limit)
-		if err != nil || !slices.EqualFunc(was, is, bytes.Equal) {
-			return false, err
-		}
-		if len(was) < limit {
-			break
-		}
+// sameEntry compares a number that only a change to a value's entry alters. Equal content proves nothing.
+func (c oldReads) sameEntry(space pb.Space, name string, mark func(*pb.Entry) uint64) (bool, error) {
+	return c.sameAtBoth(func(at Snapshot) (string, error) {
+		entry, err := at.Value(c.ctx, space, name)
+		return fmt.Sprint(mark(entry)), err
+	})
+}
+
+// changedAt is an entry's version. A removal from before the branch's version has none, since a store may forget that.
+func (c oldReads) changedAt(entry *pb.Entry) uint64 {
+	if entry.GetKind() == pb.Entry_MISSING && entry.GetVersion() <= c.version {
+		return 0
 	}
-	return true, nil
+	return entry.GetVersion()
 }

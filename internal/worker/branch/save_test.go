@@ -178,3 +178,43 @@ func TestASnapshotObeysTheTenantsLimitsAsTheyAreNow(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldSnapshotConflictsWithAnEqualValue(t *testing.T) {
+	put := func(b *branch.Branch) error { return b.ContextPut("key", nil) }
+	drop := func(b *branch.Branch) error { return b.ContextDelete("key") }
+	send := func(b *branch.Branch) error { return b.Send("key", nil) }
+	count := func(n int64) doing { return func(b *branch.Branch) error { return b.CounterAdd("key", n) } }
+	read := func(b *branch.Branch) error {
+		_, _, errContext := b.ContextGet("key")
+		_, errCounter := b.CounterGet("key")
+		_, _, errMailbox := b.Receive("key")
+		return errors.Join(errContext, errCounter, errMailbox)
+	}
+	for name, commits := range map[string][]doing{
+		"a key": {put, put}, "a missing key": {all(), put, drop}, "a counter": {all(), count(1), count(-1)},
+		"a message": {all(send, send), read}, "an empty mailbox": {all(), send, read},
+	} {
+		w := workspace(t)
+		land(t, w, commits[0])
+		b := w.Branch(branch.Options{})
+		must(t, read(b))
+		for _, commit := range commits[1:] {
+			land(t, w, commit)
+		}
+		if stale, err := w.Branch(branch.Options{Resumes: true}).Resume(save(t, b), forgetful{w}); len(stale) == 0 {
+			t.Errorf("%s was changed and is as before, and its read holds: %v", name, err)
+		}
+	}
+}
+
+func TestAPatternMatchesHoweverItIsSpelt(t *testing.T) {
+	b := workspace(t).Branch(branch.Options{})
+	for _, pattern := range []string{"/workspace/dir/one", "/dir/one", "dir//o*", "././dir/./one", "x/../dir/one"} {
+		if matches, err := b.Glob(pattern); len(matches) != 1 {
+			t.Errorf("%q matches %v: %v", pattern, matches, err)
+		}
+	}
+	if _, err := b.Glob("../dir/one"); err == nil {
+		t.Error("a pattern outside the workspace was taken")
+	}
+}

@@ -22,6 +22,7 @@ type Snapshot interface {
 	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)
 	ContextGet(ctx context.Context, key string) ([]byte, bool, error)
 	ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error)
+	Value(ctx context.Context, space pb.Space, name string) (*pb.Entry, error)
 	Counter(ctx context.Context, key string) (*big.Int, error)
 	Messages(ctx context.Context, mailbox string, skip, limit int) (messages [][]byte, total int, err error)
 }

@@ -52,7 +52,8 @@ func (j *Job) onlyRestores(ctx context.Context, end *pb.End, version uint64) (bo
 	for m, err := range j.History.Mutations(ctx, j.Tenant.Name, end) {
 		if err != nil {
 			return false, err
-		} else if changesFile(m) {
+		}
+		if changesFile(m) {
 			found, err := then.Lookup(ctx, []string{m.Key}, true)
 			if err != nil || restored.Replace(m.Key, branch.Stored(then, m.Key, found[0])) != nil {
 				return false, err

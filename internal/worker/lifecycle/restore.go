@@ -275,6 +275,9 @@ func (s *session) adopt(saved *pb.SavedRun) (err error) {
 // takeUntold begins a repair of the changes that the branch has moved past, and that none of its programs has heard of.
 func (s *session) takeUntold() ([]agent.Stale, error) {
 	stale, err := s.branch.Untold()
+	if err == nil {
+		err = s.nameWinners(stale)
+	}
 	if stale = append(stale, s.deliveries.take(s.start.undelivered)...); err != nil || len(stale) == 0 {
 		return nil, err
 	}
@@ -308,6 +311,9 @@ func (s *session) checkSnapshotConflict(stale []*pb.Stale, conflicts []*api.Conf
 	}
 	if s.start.stale && !repair && !s.mended.Load() {
 		return s.staleSnapshot(conflicts, s.effects != nil)
+	}
+	if s.ctx.Err() != nil && s.checked == nil { // it was stopped early, so it has not had its chance
+		s.mended.Store(true)
 	}
 	return nil
 }

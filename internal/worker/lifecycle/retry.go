@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
@@ -52,7 +51,7 @@ func (r *Run) nameReserved() error {
 			return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, detail: sentence(fmt.Errorf("--reserve: %w", err))})
 		}
 		if len(matches) == 0 && branch.IsLiteral(pattern) {
-			write(path.Clean(pattern)) // the run may create it
+			write(branch.CleanPattern(pattern)) // the run may create it
 		}
 		for _, match := range matches {
 			write(match.Path)

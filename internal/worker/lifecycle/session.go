@@ -222,7 +222,7 @@ func (s *session) guard() branch.Guard {
 		return branch.Guard{}
 	}
 	// Work that will be repaired or kept is worth finishing.
-	kept := s.willRepair.Load() || s.repairsByCommand() || s.lastAttempt() || s.spec.FromSnapshot != "" && s.checked == nil
+	kept := s.willRepair.Load() || s.repairsByCommand() || s.lastAttempt()
 	return branch.Guard{
 		Judge: judge{s}, StopEarly: !kept && !s.footprint.OnTrial(attempt.Start), Reserving: attempt.Reserving, Token: attempt.Token,
 		Held: reservation.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,

@@ -1,6 +1,7 @@
 package branchtest
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"maps"
@@ -20,14 +21,20 @@ type state struct {
 	context   map[string]*pb.Entry
 	counters  map[string]*big.Int
 	mailboxes map[string][][]byte
+	values    map[valueName]*pb.Entry
+}
+
+type valueName struct {
+	space pb.Space
+	name  string
 }
 
 func newState() *state {
-	return &state{map[string]*pb.Entry{}, map[string]*pb.Entry{}, map[string]*big.Int{}, map[string][][]byte{}}
+	return &state{map[string]*pb.Entry{}, map[string]*pb.Entry{}, map[string]*big.Int{}, map[string][][]byte{}, map[valueName]*pb.Entry{}}
 }
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.files), maps.Clone(s.context), maps.Clone(s.counters), maps.Clone(s.mailboxes)}
+	return &state{maps.Clone(s.files), maps.Clone(s.context), maps.Clone(s.counters), maps.Clone(s.mailboxes), maps.Clone(s.values)}
 }
 
 func (s *state) put(path string, mode uint32, mtimeNs int64, content []byte, version uint64) {
@@ -58,18 +65,34 @@ func (s *state) apply(m *pb.Mutation, version uint64) error {
 		}
 		delete(s.files, m.Key)
 	case pb.Mutation_PUT_CONTEXT:
+		s.touch(pb.Space_CONTEXT, m.Key, version)
 		s.context[m.Key] = &pb.Entry{Name: m.Key, Version: version, Size: uint64(len(m.Value)), Content: m.Value}
 	case pb.Mutation_DELETE_CONTEXT:
+		s.touch(pb.Space_CONTEXT, m.Key, version).Kind = pb.Entry_MISSING
 		delete(s.context, m.Key)
 	case pb.Mutation_ADD_COUNTER:
+		s.touch(pb.Space_COUNTERS, m.Key, version)
 		value, _ := s.Counter(context.Background(), m.Key)
 		s.counters[m.Key] = new(big.Int).Add(value, big.NewInt(m.Amount))
 	case pb.Mutation_SEND:
+		s.touch(pb.Space_MAILBOXES, m.Key, version).Next++
 		s.mailboxes[m.Key] = append(slices.Clip(s.mailboxes[m.Key]), m.Value)
 	case pb.Mutation_RECEIVE:
+		s.touch(pb.Space_MAILBOXES, m.Key, version).Oldest += uint64(m.Amount)
 		s.mailboxes[m.Key] = s.mailboxes[m.Key][m.Amount:]
 	}
 	return nil
+}
+
+// touch gives a value a new entry, as of a version.
+func (s *state) touch(space pb.Space, name string, version uint64) *pb.Entry {
+	key := valueName{space, name}
+	s.values[key] = &pb.Entry{Kind: pb.Entry_VALUE, Version: version, Oldest: s.values[key].GetOldest(), Next: s.values[key].GetNext()}
+	return s.values[key]
+}
+
+func (s *state) Value(_ context.Context, space pb.Space, name string) (*pb.Entry, error) {
+	return cmp.Or(s.values[valueName{space, name}], &pb.Entry{}), nil
 }
 
 func (s *state) isDir(dir string) bool {
