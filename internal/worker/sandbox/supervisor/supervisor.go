@@ -77,6 +77,7 @@ type job struct {
 func Main() int {
 	// A command's `pkill` must not end the branch. Ignoring these instead would have commands ignore them too.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM)
+	makeThreads()
 	unmapUnusedCode()
 	if err := serve(); !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
 		fmt.Fprintln(os.Stderr, "branchyard: the open branch's supervisor has stopped:", err)
@@ -199,6 +200,7 @@ func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File, di
 }
 
 func wait(command *exec.Cmd) int {
+	awaitExit(command.Process.Pid)
 	_ = command.Wait() // the state says how it ended
 	if status, _ := command.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
 		return 128 + int(status.Signal())
