@@ -473,3 +473,73 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [An old program's backup left out the queue](old-backup-omits-queue-and-images.md) | upgrade | fixed |
 | [`node remove` acted on two clusters](node-remove-crosses-clusters.md) | upgrade | fixed |
 | [`rotate certificates` upgraded an old cluster](rotate-upgrades-an-old-cluster.md) | upgrade | fixed |
+| [A Go package outlived its image](go-package-outlives-its-image.md) | checks | fixed |
+| [A caller's check poisoned the required one](own-check-poisons-the-required-check.md) | checks | fixed |
+| [A check linked the object of a deleted source](check-links-object-of-deleted-source.md) | checks | fixed |
+| [A check repeated a clean report of vet's](check-repeats-cached-vet.md) | checks | fixed |
+| [A check with its own GOCACHE repeated a test's result](check-repeats-test-from-chosen-gocache.md) | checks | fixed |
+| [A check's writes missed their rule's check](check-rewrites-file-past-its-rule-check.md) | checks | fixed |
+| [A downloaded module kept another run's header](check-reuses-downloaded-module.md) | checks | fixed |
+| [A rule's new check was skipped](new-rule-check-is-skipped.md) | checks | fixed |
+| [A test poisoned the required check's cache](landed-test-poisons-the-check.md) | checks | fixed |
+| [A trimmed cache shared its files with the old one](trimmed-cache-shares-files-with-old-one.md) | checks | fixed |
+| [An agent got another's test result](cached-test-misses-a-library.md) | checks | fixed |
+| [`go clean` left cached tests](go-clean-leaves-cached-tests.md) | checks | fixed |
+| [A long refresh hid a dropped edit](long-refresh-hides-a-dropped-edit.md) | clients | fixed |
+| [Codex never sent a late hook's news](codex-misses-a-late-hook.md) | clients | fixed |
+| [`append` to an ignored path did nothing](append-to-ignored-path-is-dropped.md) | clients | fixed |
+| [`append` wrote to another file](append-through-a-link-hits-another-file.md) | clients | fixed |
+| [A deposed leader answered a refresh](refresh-is-answered-by-a-deposed-leader.md) | hints | fixed |
+| [A lagging store hid a sequencer's old disk](lagging-store-hides-an-old-disk.md) | hints | fixed |
+| [A leader that had been paused answered a refresh](paused-leader-answers-a-refresh.md) | hints | fixed |
+| [A refresh missed a new leader's commits](refresh-misses-the-new-leaders-commits.md) | hints | fixed |
+| [A refresh missed an acknowledged commit](refresh-misses-an-acknowledged-commit.md) | hints | fixed |
+| [A refresh trusted a lossy index](refresh-misses-a-commit.md) | hints | fixed |
+| [A snapshot landed twice after a zone was lost](snapshot-lands-twice-after-a-lost-zone.md) | hints | fixed |
+| [An old snapshot missed a change that left an equal value](old-snapshot-misses-an-equal-rewrite.md) | hints | fixed |
+| [Commits vanished after a sequencer came back on an old disk](new-commits-vanish-after-an-old-disk.md) | hints | fixed |
+| [A killed step landed half of its work](killed-step-lands-half.md) | memory | fixed |
+| [A file in `HEAD` did not land](committed-file-does-not-land.md) | mount | fixed |
+| [A file was lost when a link was left in its place](moved-file-with-link-left-behind-is-lost.md) | mount | fixed |
+| [A kill for memory split hard links](memory-kill-splits-hard-links.md) | mount | fixed |
+| [A moved file vanished after `sed -i.bak`](moved-file-vanishes-after-edit-with-backup.md) | mount | fixed |
+| [A refresh sent writes to an ignored hard link](refresh-sends-writes-to-another-link.md) | mount | fixed |
+| [A stash lost a moved, ignored file](stash-loses-moved-ignored-file.md) | mount | fixed |
+| [An ignored backup landed](ignored-backup-lands.md) | mount | fixed |
+| [An open branch ended when its supervisor needed a thread](supervisor-needs-a-thread.md) | other | fixed |
+| [A backup dropped a snapshot's increment and message](backup-drops-a-snapshots-increment-and-send.md) | repairs | fixed |
+| [A dry run from a restored snapshot kept nothing](run-from-restored-snapshot-keeps-nothing.md) | repairs | fixed |
+| [A refresh blamed a stranger after a restore](restored-refresh-blames-a-stranger.md) | repairs | fixed |
+| [A refresh hung after a restore](refresh-hangs-after-restore.md) | repairs | fixed |
+| [`--depends` with an absolute path protected nothing](depends-on-absolute-path-protects-nothing.md) | repairs | fixed |
+| [A backup under `retain` left out snapshots](backup-under-retain-omits-snapshot.md) | retain | fixed |
+| [A directory's log left out the oldest kept commit](log-of-a-directory-omits-a-kept-commit.md) | retain | fixed |
+| [A dropped link failed a backup under `retain`](dropped-link-fails-backup-under-retain.md) | retain | fixed |
+| [A git export under `retain` wrote nothing](export-under-retain-writes-nothing.md) | retain | fixed |
+| [A long import failed under `retain`](long-import-fails-under-retain.md) | retain | fixed |
+| [A run lost its snapshot before its second attempt](snapshot-collected-before-second-attempt.md) | retain | fixed |
+| [An image kept a cluster whose log had gone back from being backed up](image-blocks-backup-after-rollback.md) | retain | fixed |
+| [Replacing an image failed a backup](new-image-fails-a-backup.md) | retain | fixed |
+| [`--auto-apply` lost its fork once it had ended](auto-apply-loses-its-fork-under-retain.md) | retain | fixed |
+| [`--auto-apply` lost its fork while it ran](live-auto-apply-loses-its-fork.md) | retain | fixed |
+| [`--auto-apply` under `retain` lost its kept changes](auto-apply-under-retain-loses-work.md) | retain | fixed |
+| [`retain` cut off a file that was being read](retain-cuts-a-file-being-read.md) | retain | fixed |
+| [`verify` missed a damaged image](verify-misses-a-damaged-image.md) | retain | fixed |
+| [`verify` skipped images under `retain`](verify-skips-images-under-retain.md) | retain | fixed |
+| [A live run kept a withdrawn secret and host](live-run-keeps-withdrawn-secret-and-host.md) | tenants | fixed |
+| [A live run showed a new secret](live-run-shows-a-new-secret.md) | tenants | fixed |
+| [A new required check ran in the former image](required-check-runs-in-the-former-image.md) | tenants | fixed |
+| [A polling agent outlived its time limit](polling-agent-outlives-its-time-limit.md) | tenants | fixed |
+| [A snapshot stored a secret](snapshot-stores-a-secret.md) | tenants | fixed |
+| [A chmod reordered a commit's files](chmod-reorders-a-commits-times.md) | times | fixed |
+| [A refresh ordered files by the first look](refresh-orders-times-by-first-look.md) | times | fixed |
+| [A restore made a stale output current](restore-makes-stale-output-current.md) | times | fixed |
+| [A rival's new source was older than the output](repair-shows-new-source-older-than-output.md) | times | fixed |
+| [A snapshot made an output newer than its source](snapshot-makes-output-newer-than-source.md) | times | fixed |
+| [A source from /tmp was older than its output](file-moved-from-tmp-is-older-than-output.md) | times | fixed |
+| [A source whose edit was dropped was older than the output](repair-leaves-rewritten-source-older-than-output.md) | times | fixed |
+| [A touched stamp was older than its outputs](touch-makes-make-commit-stale-output.md) | times | fixed |
+| [Quick rewrites share a second (open)](quick-rewrites-share-a-second.md) | times | open |
+| [Renaming a folder hid an edit from make](moved-folder-hides-an-edit-from-make.md) | times | fixed |
+| [A killed hook had already acknowledged](killed-hook-has-acknowledged.md) | unheard | fixed |
+| [A receive that had timed out took its message](timed-out-receive-eats-a-message.md) | unheard | fixed |
