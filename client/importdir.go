@@ -105,10 +105,13 @@ func (c *Client) nameEveryConflict(ctx context.Context, local *tree, receipt *ap
 	}
 	named := receipt.Conflicts
 	for _, name := range local.overtaken(now) {
-		path := api.QuotePath(name)
-		if !slices.ContainsFunc(named, func(known *api.Conflict) bool { return known.Path == path }) {
+		if path := api.QuotePath(name); !namesPath(named, path) {
 			receipt.Conflicts = append(receipt.Conflicts, &api.Conflict{Path: path, Version: now[name].version, Attempt: 1})
 		}
 	}
 	return nil
+}
+
+func namesPath(conflicts []*api.Conflict, quoted string) bool {
+	return slices.ContainsFunc(conflicts, func(conflict *api.Conflict) bool { return conflict.Path == quoted })
 }

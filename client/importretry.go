@@ -37,6 +37,14 @@ func (c *Client) ImportPlanned(ctx context.Context, options ImportOptions, plan 
 		}
 		header, result, err = c.importReserving(ctx, options.Tenant, wanted, plan)
 	}
+	if receipt := result.GetReceipt(); receipt.GetReason() == api.ReasonConflict {
+		named := receipt.Conflicts // the cluster keeps only the first few
+		for _, path := range header.GetConflicts() {
+			if !namesPath(named, path) {
+				receipt.Conflicts = append(receipt.Conflicts, &api.Conflict{Path: path, Attempt: 1})
+			}
+		}
+	}
 	return result, err
 }
 
