@@ -90,6 +90,7 @@ func TestGitKeepsBothSidesOverARefresh(t *testing.T) {
 	c := upSmall(t)
 	c.ok("policy", "set", writeFiles(t, "policy", "[[merge]]\npath = \"ruled\"\nrule = \"lines\"\n")+"/policy")
 	const refused = `refused() { "$@" 2>&1 | grep -q "other runs' commits"; }; `
+	const mine = "echo mine > last; git commit -am Mine; git rev-parse HEAD~ HEAD > /tmp/ids"
 	const clash = "git switch -c side; sed -i s/9/mine/ plain; git commit -am Mine; git switch main"
 	for _, test := range []struct{ before, after, want string }{
 		{"sed -i s/1/mine/ ruled; git commit -am Mine", "git status -s; git reset -q --hard; head -1 ruled", "mine\n"},
@@ -101,6 +102,9 @@ func TestGitKeepsBothSidesOverARefresh(t *testing.T) {
 		{"git worktree add -f /tmp/w main", "(cd /tmp/w; echo mine > last; git commit -qam Mine; git branch w); git merge -q --no-edit w", ""},
 		{"git worktree add -b w /tmp/w", "(cd /tmp/w; echo mine > last; git commit -qam Mine); refused git reset --hard w", ""},
 		{"git worktree add -b w /tmp/w", "(cd /tmp/w; git reset -q; refused git reset --soft main; git rebase -q main; git reset -q main)", ""},
+		{"git rev-parse HEAD > /tmp/id", "git worktree add -q /tmp/w; (cd /tmp/w; id=$(cat /tmp/id); git restore -s $id last; refused git restore -s $id $PWD)", ""},
+		{mine, "set $(cat /tmp/ids); refused git revert $1..; refused git revert ^$2~ HEAD; git revert -n $1..$2; cat last", "new\n"},
+		{mine, "git -c sequence.editor=true rebase -qi origin/main; git revert -n origin/main..; cat last", "new\n"},
 		{"git rev-parse HEAD > /tmp/id; git config alias.co checkout", "refused git co $(cat /tmp/id)", ""},
 		{"git rev-parse HEAD > /tmp/id; echo mine > last", "git checkout $(cat /tmp/id) last; cat last", "new\n"},
 	} {

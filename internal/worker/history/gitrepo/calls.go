@@ -339,7 +339,7 @@ func (c *call) describeIndex(s *state, changes staged, changed []string) error {
 	if err != nil {
 		return err
 	}
-	if c.ChecksOut && !slices.ContainsFunc(entries, gitformat.Entry.IsTree) {
+	if (c.ChecksOut || c.Nested) && !slices.ContainsFunc(entries, gitformat.Entry.IsTree) {
 		c.Shape = gitcall.Partial // git would try to make it sparse after each step, and forget which files are clean
 	}
 	var kept []gitformat.Entry

@@ -13,7 +13,7 @@ import (
 // readCompared records a comparison of the present with the past. Two sides of the present would both have another run's
 // change, and two of the past would both lack it.
 func (c *call) readCompared(current *state) error {
-	t, sides, past := current.trunk, c.targets(), 0
+	t, sides, past := current.trunk, parseTargets(c.Targets), 0
 	ages := c.newAges(current)
 	for _, side := range sides {
 		age, err := ages.of(side.end)

@@ -75,7 +75,7 @@ func (r *Repository) differingFiles(paths []string, then, now uint64) (differing
 // movedRefs are the files, beside HEAD, the branches and the tags, that name a commit which git may go back to.
 var movedRefs = []string{
 	".git/ORIG_HEAD", ".git/MERGE_HEAD", ".git/FETCH_HEAD", ".git/BISECT_START",
-	".git/sequencer/head", ".git/sequencer/abort-safety",
+	".git/sequencer/head", ".git/sequencer/abort-safety", ".git/rebase-apply/abort-safety",
 	".git/rebase-merge/onto", ".git/rebase-merge/orig-head", ".git/rebase-apply/onto", ".git/rebase-apply/orig-head",
 }
 
@@ -203,6 +203,7 @@ func (b *rebase) moveObject(id gitformat.ID) (gitformat.ID, error) {
 // the run had made, whatever names it. It also returns the commits that take the place of those that were visited.
 func (b *rebase) leftBehind() (superseded map[gitformat.ID]uint64, visited map[gitformat.ID]bool, err error) {
 	superseded, visited = map[gitformat.ID]uint64{b.from.tip().root.id: b.from.head}, map[gitformat.ID]bool{}
+	untracked := map[gitformat.ID]bool{}
 	paths, err := b.filesUnder(gitcall.OwnObjects)
 	for i := 0; err == nil && i < len(paths); i++ {
 		id, isID := looseID(paths[i])
@@ -213,6 +214,9 @@ func (b *rebase) leftBehind() (superseded map[gitformat.ID]uint64, visited map[g
 			b.steps = 0 // each is a file of the run's, so there is an end to them
 			superseded[id], err = b.of(id)
 			err = errors.Join(err, b.take(pathBytes/4))
+			if commit, _ := b.readCommit(id); holdsUntracked(commit) { // it may be a tree
+				untracked[id], untracked[commit.Tree] = true, true
+			}
 		}
 	}
 	for _, moves := range []map[gitformat.ID]gitformat.ID{b.moved, b.intakes} {
@@ -232,8 +236,13 @@ func (b *rebase) leftBehind() (superseded map[gitformat.ID]uint64, visited map[g
 			superseded[id] = 0
 		}
 	}
-	maps.DeleteFunc(superseded, func(id gitformat.ID, _ uint64) bool { return visited[id] || id == b.to.tip().root.id })
+	maps.DeleteFunc(superseded, func(id gitformat.ID, _ uint64) bool { return visited[id] || untracked[id] || id == b.to.tip().root.id })
 	return superseded, visited, err
+}
+
+// holdsUntracked reports whether a commit is the part of a stash that has none of the trunk's files, and so is never behind.
+func holdsUntracked(commit gitformat.Commit) bool {
+	return len(commit.Parents) == 0 && strings.Contains(commit.Text, "\n\nuntracked files on ")
 }
 
 func (r *Repository) filesUnder(dir string) (refs []string, err error) {

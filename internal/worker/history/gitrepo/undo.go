@@ -71,9 +71,9 @@ type target struct {
 	start, end gitformat.ID
 }
 
-func (c *call) targets() (targets []target) {
+func parseTargets(all []string) (targets []target) {
 	const fields = 3
-	for words := range slices.Chunk(c.Targets[:len(c.Targets)/fields*fields], fields) {
+	for words := range slices.Chunk(all[:len(all)/fields*fields], fields) {
 		start, _ := gitformat.ParseID(words[1])
 		end, _ := gitformat.ParseID(words[2])
 		targets = append(targets, target{words[0], start, end})
@@ -83,10 +83,13 @@ func (c *call) targets() (targets []target) {
 
 // checkTargets refuses a command whose words have come to mean more than the agent knows.
 func (c *call) checkTargets(current *state) error {
-	if c.KeepsFiles {
-		return c.checkKeptFiles(current, c.targets())
+	spans := parseTargets(c.Spans)
+	for i := 1; i < len(spans); i += 2 {
+		if err := c.checkSpan(current, spans[i-1], spans[i]); err != nil {
+			return err
+		}
 	}
-	for _, target := range c.targets() {
+	for _, target := range parseTargets(c.Targets) {
 		if err := c.checkTarget(current, target.name, target.start, target.end); err != nil {
 			return err
 		}
@@ -94,19 +97,28 @@ func (c *call) checkTargets(current *state) error {
 	return nil
 }
 
-// checkKeptFiles refuses to put files on a newer commit than theirs, since committing them would undo the difference.
-func (c *call) checkKeptFiles(current *state, targets []target) error {
-	if len(targets) < 2 || !c.isLocal(targets[1].end) && targets[1].end != current.trunk.tip().id {
+// checkSpan refuses one of gitcall.Request.Spans if other runs' commits have come in between its ends.
+func (c *call) checkSpan(current *state, from, to target) error {
+	t, ages := current.trunk, c.newAges(current)
+	if c.namesThePast(t, from.name, from.start) {
 		return nil
 	}
-	ages := c.newAges(current)
-	files, errFiles := ages.of(targets[0].end)
-	base, err := ages.of(targets[1].end)
-	if err = errors.Join(err, errFiles); files >= base || err != nil {
+	since, err := ages.of(from.start)
+	var until uint64 // an imported commit has none of them
+	if i := slices.IndexFunc(t.commits, func(c *commit) bool { return c.id == to.end }); i >= 0 {
+		until = t.commits[i].version
+	} else if c.isLocal(to.end) && err == nil {
+		until, err = ages.of(to.end)
+	}
+	if since >= min(until, t.head) || err != nil {
 		return err
 	}
-	const why = "%s has other runs' commits that this work tree lacks, so its next commit would undo them. Rebase it first"
-	return fmt.Errorf(why+": %w", targets[1].name, syscall.EINVAL)
+	undone, err := c.undoneBy(t, from.end, to.end, since)
+	if len(undone) == 0 {
+		return err
+	}
+	const why = "%s has other runs' commits that %s lacks, which this could undo in %q. Rebase that first, or count back from HEAD or origin/main"
+	return fmt.Errorf(why+": %w", to.name, from.name, undone[0], syscall.EINVAL)
 }
 
 // checkTarget judges a word that starts from a name, and ends at that object or one of its ancestors.
@@ -143,7 +155,7 @@ func (c *call) checkTarget(current *state, name string, start, end gitformat.ID)
 	if since == t.head || err != nil {
 		return err
 	}
-	undone, err := c.undoneBy(t, end, since)
+	undone, err := c.undoneBy(t, end, c.head(), since)
 	if len(undone) == 0 {
 		return err
 	}
@@ -174,10 +186,10 @@ func (r *Repository) underIntake(id gitformat.ID) (base gitformat.ID, found bool
 	return base, false
 }
 
-// undoneBy returns the files that have changed since a version, and that taking a commit or tree would write.
-func (c *call) undoneBy(t *trunk, id gitformat.ID, since uint64) ([]string, error) {
+// undoneBy returns the files that have changed since a version, and that taking a commit or tree in place of another would write.
+func (c *call) undoneBy(t *trunk, id, replaced gitformat.ID, since uint64) ([]string, error) {
 	w := c.newWidening(t, cone{})
-	if err := w.addDifferences("", c.treeOf(id), c.treeOf(c.head())); err != nil {
+	if err := w.addDifferences("", c.treeOf(id), c.treeOf(replaced)); err != nil {
 		return nil, err
 	}
 	written := c.reached(w)

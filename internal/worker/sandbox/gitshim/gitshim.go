@@ -68,6 +68,10 @@ type command struct {
 	// repository and workTree are those that an option or a variable names, if any.
 	repository, workTree string
 	location             location
+	// top is that of its work tree.
+	top string
+	// nested says that another git command is waiting for this one.
+	nested bool
 
 	traits
 	worker *worker
@@ -92,7 +96,7 @@ func run(args []string) error {
 	if err != nil || c.needsNoRepository() {
 		return become(args...)
 	}
-	c.git, c.program, c.traits = git, git, traitsOf(c.name, c.args)
+	c.git, c.program, c.nested, c.traits = git, git, nested, traitsOf(c.name, c.args)
 	switch c.location = c.locate(); c.location {
 	case otherRepository:
 		return become(args...)
@@ -224,6 +228,7 @@ func (c *command) locate() location {
 	if c.workTree != "" {
 		top = resolve(c.dir, c.workTree)
 	}
+	c.top = top
 	if repository == gitDir && top == confine.Workspace && !strings.HasPrefix(c.dir+"/", gitDir+"/") {
 		if _, within := relative(c.dir); within {
 			c.repository, c.workTree = "", ""

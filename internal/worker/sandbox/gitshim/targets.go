@@ -4,6 +4,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
 // The worker judges the commits that a command goes to, or takes back, since that may undo other runs' work. Merging or
@@ -12,10 +14,7 @@ import (
 // targetWords returns the words that may name such a commit.
 func (c *command) targetWords() []string {
 	words, _ := beforeDashes(c.args)
-	if c.keepsOtherFiles() {
-		return append([]string{"@"}, words...)
-	}
-	if c.location != workspace {
+	if c.top != confine.Workspace {
 		return nil
 	}
 	named := operands(c.args)
@@ -29,15 +28,10 @@ func (c *command) targetWords() []string {
 	case "update-ref", "symbolic-ref":
 		isHead := func(word string) bool { return word == "HEAD" || "ref: "+word == contentOf("HEAD") }
 		if i := slices.IndexFunc(named, isHead); i >= 0 {
-			return named[i+1 : min(i+2, len(named))]
+			return named[i+1:]
 		}
 	}
 	return nil
-}
-
-// keepsOtherFiles reports whether the command moves the HEAD of another work tree, and not its files.
-func (c *command) keepsOtherFiles() bool {
-	return c.location == otherWorkTree && c.name == "reset" && !c.writesOnlyPaths() && !hasOption(c.args, "--hard", "--merge", "--keep")
 }
 
 func (c *command) compares() bool {
@@ -61,13 +55,15 @@ func (c *command) comparedWords() (commits []string) {
 
 // comparedPaths returns paths that cover all that the command compares. Its operands that name no commit are pathspecs.
 func (c *command) comparedPaths(ids resolved) (paths []string) {
-	_, dashed := beforeDashes(c.args)
-	sides := 0
+	words, dashed := beforeDashes(c.args)
+	sides, inDoubt := 0, false
 	for _, word := range operands(c.args) {
 		if word != "HEAD" && len(ids.of(revisionsIn(word))) == 0 || slices.Contains(dashed, word) {
 			if path, within := c.pathspec(word); within && (len(dashed) == 0 || slices.Contains(dashed, word)) {
 				paths = append(paths, path)
 			}
+			i := slices.Index(words, word)
+			inDoubt = inDoubt || len(dashed) == 0 && i > 0 && mayTakeValue(words[i-1])
 			continue
 		}
 		sides += 1 + strings.Count(word, "..")
@@ -75,16 +71,23 @@ func (c *command) comparedPaths(ids resolved) (paths []string) {
 			paths = append(paths, c.pathInRevision(path))
 		}
 	}
-	takesValue := func(word string) bool {
-		return slices.Contains([]string{"-S", "-G", "-O", "-I", "--diff-filter"}, word)
-	}
 	switch {
 	case c.name == "diff-tree" && sides < 2:
 		return nil
-	case len(paths) == 0 || len(dashed) == 0 && slices.ContainsFunc(c.args, takesValue):
+	case len(paths) == 0 || inDoubt:
 		return []string{""}
 	}
 	return paths
+}
+
+// diffFlags are, beside diffFormats, the options of a comparison that are known to take no value. One that is missing here
+// costs reads, and hides none.
+const diffFlags = `--cached --color --exit-code --find-renames --ignore-all-space --merge-base --no-color --no-ext-diff
+	--no-renames --quiet --raw --staged --word-diff -M -R -b -r -w -z`
+
+func mayTakeValue(word string) bool {
+	known := append(strings.Fields(diffFlags), diffFormats...)
+	return isOption(word) && !strings.Contains(word, "=") && !slices.Contains(known, strings.TrimRight(word, digits))
 }
 
 func withoutNewBranch(words []string) []string {
@@ -96,22 +99,27 @@ func withoutNewBranch(words []string) []string {
 }
 
 // rebaseTargets leaves out the upstream, on which the commits that it lacks are made again.
-func (c *command) rebaseTargets() (words []string) {
+func (c *command) rebaseTargets() []string {
 	if hasOption(c.args, "--abort") {
 		return []string{contentOf("rebase-merge/orig-head"), contentOf("rebase-apply/orig-head")}
 	}
-	var rest []string
+	onto, rest := c.rebaseWords()
+	return append(onto, rest[min(1, len(rest)):]...)
+}
+
+// rebaseWords returns the new base, and then the upstream and the branch, as far as they are given.
+func (c *command) rebaseWords() (onto, rest []string) {
 	for i := 0; i < len(c.args); i++ {
 		switch word := c.args[i]; {
 		case strings.HasPrefix(word, "--onto=") || i > 0 && c.args[i-1] == "--onto":
-			words = append(words, word)
+			onto = append(onto, word)
 		case slices.Contains([]string{"-x", "--exec", "-s", "--strategy", "-X", "--strategy-option"}, word):
 			i++
 		case !isOption(word):
 			rest = append(rest, word)
 		}
 	}
-	return append(words, rest[min(1, len(rest)):]...)
+	return onto, rest
 }
 
 // contentOf returns nothing if the repository has no such file.

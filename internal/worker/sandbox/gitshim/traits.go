@@ -119,7 +119,8 @@ func traitsOf(name string, args []string) traits {
 		}
 	case "stash":
 		t.scans = hasOption(args, "-u", "-a", "--include-untracked", "--all") && args[0] != "show"
-		t.parents = true
+		// Merge runs create, which does not compare files first, and so fails unless the index vouches for the unchanged ones.
+		t.parents = len(args) == 0 || args[0] != "create"
 	case "apply":
 		if !hasOption(args, "-3", "-N", "--3way", "--index", "--cached", "--intent-to-add") {
 			t = traits{}
@@ -128,7 +129,7 @@ func traitsOf(name string, args []string) traits {
 		if name == "archive" || hasOption(args, "-r") {
 			t.reach = pathspecs
 		}
-		t.showsIDs = name == "ls-tree" && !hasOption(args, "-d", "--name-only", "--name-status")
+		t.showsIDs = name == "ls-tree" && !hasOption(args, "--name-only", "--name-status")
 	case "ls-files":
 		t.showsIDs = hasOption(args, "-s", "--stage", "--format") && !hasOption(args, "-u", "--unmerged")
 		t.scans = hasOption(args, "-o", "-m", "-d", "-k", "--others", "--modified", "--deleted", "--killed")
@@ -174,9 +175,10 @@ func (c *command) assumesUnchanged() bool {
 	return !slices.Contains([]string{"grep", "ls-files", "rebase"}, c.name)
 }
 
-// needsMonitor reports whether that flag is not enough. Git does not trust it before it overwrites a file.
+// needsMonitor reports whether that flag is not enough. Git does not trust it before it overwrites a file, as the
+// command that runs a nested one may go on to do.
 func (c *command) needsMonitor() bool {
-	return !c.assumesUnchanged() || c.stages && !slices.Contains([]string{"add", "stage", "commit"}, c.name)
+	return !c.assumesUnchanged() || c.stages && (c.nested || !slices.Contains([]string{"add", "stage", "commit"}, c.name))
 }
 
 // showsContent reports whether the command may show what a commit has in files that it does not name.

@@ -58,10 +58,12 @@ func (c *command) request() *gitcall.Request {
 		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	request.OnlyPaths, request.NoSubmodules = c.writesOnlyPaths(), strings.HasPrefix(c.name, "submodule")
-	request.KeepsFiles = c.keepsOtherFiles()
 	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
 	for _, word := range operands(c.args) {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
+		if c.location == otherWorkTree && request.OnlyPaths {
+			request.Paths = append(request.Paths, c.pathsInOwnTree(word)...)
+		}
 		if glob, within := relative(resolve(c.dir, word)); within && c.mustMatch(word) {
 			request.Globs = append(request.Globs, glob)
 		}
@@ -156,6 +158,19 @@ func (c *command) pathsOf(word string) (paths []string) {
 	return paths
 }
 
+// pathsInOwnTree is pathsOf, as though the command's work tree were the workspace.
+func (c *command) pathsInOwnTree(word string) []string {
+	moved := *c
+	moved.dir = confine.Workspace // as for git, if it runs outside its work tree
+	if dir, within := strings.CutPrefix(c.dir, c.top+"/"); within {
+		moved.dir = absolute(dir)
+	}
+	if path, within := strings.CutPrefix(word+"/", c.top+"/"); within {
+		word = absolute(path)
+	}
+	return moved.pathsOf(word)
+}
+
 // revisionsIn returns the names of single objects that a word may have in it, those of commits first.
 func revisionsIn(word string) (names []string) {
 	if isOption(word) {
@@ -226,8 +241,17 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 			names = append(names, name)
 		}
 	}
+	spans := c.spans()
+	for _, s := range spans {
+		asked = append(asked, startOf(s.from), s.from, s.to)
+	}
 	ids, err := c.resolve(asked)
 	request.Objects = append(request.Objects, ids.of(names)...)
+	for _, s := range spans {
+		if start := startOf(s.from); ids[s.from] != "" && ids[s.to] != "" {
+			request.Spans = append(request.Spans, start, ids[start], ids[s.from], s.to, ids[s.to], ids[s.to])
+		}
+	}
 	if c.compares() {
 		if request.Compared = c.comparedPaths(ids); request.Compared == nil {
 			return err
