@@ -543,3 +543,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Renaming a folder hid an edit from make](moved-folder-hides-an-edit-from-make.md) | times | fixed |
 | [A killed hook had already acknowledged](killed-hook-has-acknowledged.md) | unheard | fixed |
 | [A receive that had timed out took its message](timed-out-receive-eats-a-message.md) | unheard | fixed |
+| [A repository's import named only some of its conflicts](import-names-some-conflicts.md) | bridge | fixed |
+| [A range from before a refresh undid other runs' commits](old-base-undoes-rivals.md) | git | fixed |
+| [After a refresh, a stash could not be popped, nor git am aborted](refresh-strands-a-stash.md) | git | fixed |
+| [Git said that a directory was unchanged, and that was no read](sameness-is-no-read.md) | git | fixed |
+| [git merge and git rebase failed in a run](merge-and-rebase-fail.md) | git | fixed |
