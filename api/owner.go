@@ -17,3 +17,6 @@ func (r *Receipt) Owner() string { return OwnerOf(r.GetTenant(), r.GetOperators(
 
 // Owner is as a Receipt's.
 func (r *LiveRun) Owner() string { return OwnerOf(r.GetTenant(), r.GetOperators()) }
+
+// Owner is as a Receipt's.
+func (r *Reservation) Owner() string { return OwnerOf(r.GetTenant(), r.GetOperators()) }

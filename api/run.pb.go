@@ -1146,10 +1146,12 @@ type Reservation struct {
 	HeldCount   uint32   `protobuf:"varint,5,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	WantedCount uint32   `protobuf:"varint,6,opt,name=wanted_count,json=wantedCount,proto3" json:"wanted_count,omitempty"`
 	// The runs that it waits for.
-	WaitsFor      []string `protobuf:"bytes,7,rep,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
-	Token         bool     `protobuf:"varint,8,opt,name=token,proto3" json:"token,omitempty"`
-	Parked        bool     `protobuf:"varint,9,opt,name=parked,proto3" json:"parked,omitempty"`
-	SinceUnixNs   int64    `protobuf:"varint,10,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
+	WaitsFor    []string `protobuf:"bytes,7,rep,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	Token       bool     `protobuf:"varint,8,opt,name=token,proto3" json:"token,omitempty"`
+	Parked      bool     `protobuf:"varint,9,opt,name=parked,proto3" json:"parked,omitempty"`
+	SinceUnixNs int64    `protobuf:"varint,10,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
+	// As in a Receipt.
+	Operators     bool `protobuf:"varint,11,opt,name=operators,proto3" json:"operators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1254,13 @@ func (x *Reservation) GetSinceUnixNs() int64 {
 		return x.SinceUnixNs
 	}
 	return 0
+}
+
+func (x *Reservation) GetOperators() bool {
+	if x != nil {
+		return x.Operators
+	}
+	return false
 }
 
 var File_branchyard_v1_run_proto protoreflect.FileDescriptor
@@ -1374,7 +1383,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12\"\n" +
-	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\"\x94\x02\n" +
+	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\"\xb2\x02\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -1387,7 +1396,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x05token\x18\b \x01(\bR\x05token\x12\x16\n" +
 	"\x06parked\x18\t \x01(\bR\x06parked\x12\"\n" +
 	"\rsince_unix_ns\x18\n" +
-	" \x01(\x03R\vsinceUnixNsB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
+	" \x01(\x03R\vsinceUnixNs\x12\x1c\n" +
+	"\toperators\x18\v \x01(\bR\toperatorsB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
 	file_branchyard_v1_run_proto_rawDescOnce sync.Once

@@ -306,6 +306,7 @@ func (m *Reservation) CloneVT() *Reservation {
 	r.Token = m.Token
 	r.Parked = m.Parked
 	r.SinceUnixNs = m.SinceUnixNs
+	r.Operators = m.Operators
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -865,6 +866,9 @@ func (this *Reservation) EqualVT(that *Reservation) bool {
 		return false
 	}
 	if this.SinceUnixNs != that.SinceUnixNs {
+		return false
+	}
+	if this.Operators != that.Operators {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1861,6 +1865,16 @@ func (m *Reservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Operators {
+		i--
+		if m.Operators {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.SinceUnixNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUnixNs))
 		i--
@@ -2402,6 +2416,9 @@ func (m *Reservation) SizeVT() (n int) {
 	}
 	if m.SinceUnixNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUnixNs))
+	}
+	if m.Operators {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5446,6 +5463,26 @@ func (m *Reservation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Operators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operators = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8671,6 +8708,26 @@ func (m *Reservation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Operators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operators = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

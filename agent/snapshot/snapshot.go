@@ -297,8 +297,24 @@ func unpackEntry(content io.Reader, header *tar.Header, root string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Close(), setAttributes(header, path))
+	size, err := io.Copy(sparseWriter{file}, content)
+	return errors.Join(err, file.Truncate(size), file.Close(), setAttributes(header, path))
+}
+
+// A sparseWriter leaves holes for zeros, so that a file needs no more room than it had. The file's size must be set afterwards.
+type sparseWriter struct{ file *os.File }
+
+func (w sparseWriter) Write(data []byte) (int, error) {
+	const blockBytes = 4096
+	end, err := w.file.Seek(int64(len(data)), io.SeekCurrent)
+	for rest := data; err == nil && len(rest) > 0; {
+		offset := end - int64(len(rest))
+		block := rest[:min(len(rest), int(blockBytes-offset%blockBytes))]
+		if rest = rest[len(block):]; bytes.Count(block, []byte{0}) < len(block) {
+			_, err = w.file.WriteAt(block, offset)
+		}
+	}
+	return len(data), err
 }
 
 func setAttributes(header *tar.Header, path string) error {

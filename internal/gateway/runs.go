@@ -104,7 +104,7 @@ func (g *gateway) ListReservations(ctx context.Context, _ *api.Empty) (*api.Rese
 		return nil, err
 	}
 	for _, reservation := range inspected.Reservations {
-		if !who.owns(reservation.Tenant) {
+		if !who.owns(reservation.Owner()) {
 			reservation.Holds, reservation.Wants = nil, nil
 		}
 		for _, names := range [][]string{reservation.Holds, reservation.Wants} {

@@ -415,9 +415,13 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A pnpm catalog lost a used entry](pnpm-catalog-loses-a-used-entry.md) | merges | fixed |
 | [Equal bumps of a count in a Gradle catalog merged](equal-bumps-of-a-gradle-count-merge.md) | merges | fixed |
 | [Gradle's aliases broke each other](gradle-aliases-break-each-other.md) | merges | fixed |
+| [Two Gradle aliases broke a third](two-gradle-aliases-break-a-third.md) | merges | fixed |
+| [Equal major versions conflicted](equal-major-versions-conflict.md) | merges | fixed |
 | [A branch never moved past its worker's gateway](branch-never-moves-past-its-gateway.md) | moves | fixed |
 | [A command that waited for a reservation blocked a move](waiting-command-blocks-the-move.md) | moves | fixed |
 | [A conflict brought back old scratch](conflict-brings-back-old-scratch.md) | moves | fixed |
+| [Scratch held up a checked commit](scratch-holds-up-a-checked-commit.md) | moves | fixed |
+| [A sparse file in scratch ruined a repair](sparse-scratch-ruins-a-repair.md) | moves | fixed |
 | [A kept link made a resumed run repeat its turns](kept-link-makes-resume-repeat-turns.md) | moves | fixed |
 | [A move emptied $HOME unannounced](move-silently-empties-home.md) | moves | fixed |
 | [A move ended a branch whose image had been removed](move-destroys-branch-of-removed-image.md) | moves | fixed |
@@ -462,6 +466,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [An import's message showed a secret](import-message-shows-a-secret.md) | tenants | fixed |
 | [The tenant `default` killed the operator's calls](default-kills-the-operators-calls.md) | tenants | fixed |
 | [The tenant `default` reverted the operator's commits](default-reverts-the-operators-commits.md) | tenants | fixed |
+| [The tenant default saw the operator's reservations](default-sees-the-operators-reservations.md) | tenants | fixed |
 | [`default`'s quota shut out the operator](default-quota-shuts-out-the-operator.md) | tenants | fixed |
 | [A closed Go client took a later message](closed-go-client-eats-a-message.md) | unheard | fixed |
 | [An interrupted Python receive took a later message](interrupted-receive-eats-a-message.md) | unheard | fixed |
@@ -536,6 +541,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A restore made a stale output current](restore-makes-stale-output-current.md) | times | fixed |
 | [A rival's new source was older than the output](repair-shows-new-source-older-than-output.md) | times | fixed |
 | [A snapshot made an output newer than its source](snapshot-makes-output-newer-than-source.md) | times | fixed |
+| [A move makes an output newer than its source in scratch](move-makes-output-newer-than-scratch.md) | times | open |
 | [A source from /tmp was older than its output](file-moved-from-tmp-is-older-than-output.md) | times | fixed |
 | [A source whose edit was dropped was older than the output](repair-leaves-rewritten-source-older-than-output.md) | times | fixed |
 | [A touched stamp was older than its outputs](touch-makes-make-commit-stale-output.md) | times | fixed |

@@ -6,6 +6,6 @@
 
 **Cause.** Only numbers were taken for counts, and a catalog can hold only strings.
 
-**Fix.** A string of digits is a count in every JSON and TOML manifest.
+**Fix.** A string of digits is a count in every JSON and TOML manifest, [unless it is a requirement](equal-major-versions-conflict.md).
 
 **Test.** `faults/crossings/equal-bumps-of-a-gradle-count-merge.sh`.

@@ -73,7 +73,7 @@ func describe(r *run) *api.LiveRun {
 
 func (l *Leader) describeReservation(r *run) *api.Reservation {
 	reservation := &api.Reservation{
-		Run: r.Run, Tenant: r.Tenant, Holds: r.heldNames, HeldCount: uint32(r.owner.Count()),
+		Run: r.Run, Tenant: r.Tenant, Operators: r.Operators, Holds: r.heldNames, HeldCount: uint32(r.owner.Count()),
 		Token: r.began.GetToken(), Parked: r.wait.parked(), SinceUnixNs: l.now.Add(-l.state.ageOf(r)).UnixNano(),
 	}
 	if r.wait == nil {

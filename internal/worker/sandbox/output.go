@@ -17,8 +17,8 @@ type output struct {
 	pipe poller.Source
 	// ended, unless nil, is called once no process can write any more, and perhaps again.
 	ended func()
-	// drained counts the bytes that drain has copied.
-	drained int
+	// drained counts the bytes that drain has copied. The first expected of them are no part of a flood.
+	drained, expected int
 
 	// mutex is held from each read to its write, so that whoever takes it finds every byte in the pipe or passed on.
 	mutex sync.Mutex
@@ -51,7 +51,7 @@ func (o *output) drain() {
 		if count <= 0 {
 			return
 		}
-		if o.drained += count; o.drained > limits.OutputSize {
+		if o.drained += count; o.drained > o.expected+limits.OutputSize {
 			time.Sleep(floodRest)
 		}
 	}

@@ -19,7 +19,8 @@ type Pipes struct {
 }
 
 // OpenPipes returns pipes whose output goes to the writers. The caller must call Send, and then Close.
-func OpenPipes(withInput bool, stdout, stderr io.Writer) (*Pipes, error) {
+// expected is how many bytes of standard output the worker itself wants, and so reads without a rest.
+func OpenPipes(withInput bool, expected int, stdout, stderr io.Writer) (*Pipes, error) {
 	p := &Pipes{}
 	if withInput {
 		fd, err := p.addPipe(1)
@@ -30,7 +31,7 @@ func OpenPipes(withInput bool, stdout, stderr io.Writer) (*Pipes, error) {
 		p.Input = os.NewFile(uintptr(fd), "pipe")
 		p.local = append(p.local, p.Input)
 	}
-	if err := errors.Join(p.addAwaitedOutput(stdout), p.addAwaitedOutput(stderr)); err != nil {
+	if err := errors.Join(p.addAwaitedOutput(stdout, expected), p.addAwaitedOutput(stderr, 0)); err != nil {
 		confine.CloseAll(p.remote...)
 		p.close()
 		return nil, err
@@ -38,9 +39,9 @@ func OpenPipes(withInput bool, stdout, stderr io.Writer) (*Pipes, error) {
 	return p, nil
 }
 
-func (p *Pipes) addAwaitedOutput(to io.Writer) error {
+func (p *Pipes) addAwaitedOutput(to io.Writer, expected int) error {
 	p.writable.Add(1)
-	return p.addOutput(&output{to: to, ended: sync.OnceFunc(p.writable.Done)})
+	return p.addOutput(&output{to: to, expected: expected, ended: sync.OnceFunc(p.writable.Done)})
 }
 
 // Send writes a message to a connection from the sandbox, and hands over the program's ends with its first byte.

@@ -109,8 +109,8 @@ func describeGroups(table *Node, name string) {
 	}
 	for _, entry := range table.Children {
 		for _, alias := range entry.Provides {
-			if only := members[alias]; len(only) == 1 {
-				only[0].Fixed = true
+			if group := members[alias]; len(group) > 0 { // whoever starts the group adds its first member
+				group[0].Fixed = true
 			}
 		}
 	}

@@ -117,7 +117,7 @@ func (m member) get(key string) member {
 func (m member) leaf() *Node {
 	_, err := strconv.ParseFloat(m.value, 64)
 	listsNumber := strings.HasPrefix(m.value, "[") && strings.ContainsAny(jsonString().ReplaceAllString(m.value, ""), "0123456789")
-	return &Node{Key: m.key, Start: m.start, End: m.end, Count: err == nil || isWholeNumber(strings.Trim(m.value, `"`)) || listsNumber || m.key == "version"}
+	return &Node{Key: m.key, Start: m.start, End: m.end, Count: err == nil || listsNumber || m.key == "version"}
 }
 
 var jsonString = lazy.Regexp(`"(?:[^"\\]|\\.)*"`)

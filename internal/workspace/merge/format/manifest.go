@@ -24,6 +24,8 @@ type statement struct {
 	// first and last are indexes of lines.
 	first, last int
 	hasNumber   bool
+	// hasDigits is for a whole number in quotes.
+	hasDigits bool
 }
 
 // longestKey bounds a key with all its parts. Names are made of each of its beginnings, for every entry under it.
@@ -32,16 +34,21 @@ const longestKey = 512
 // isWholeNumber recognizes a count that is written as a string.
 func isWholeNumber(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
-func holdsNumber(value *unstable.Node) bool {
-	if value.Kind == unstable.String {
-		return isWholeNumber(string(value.Data))
-	}
+func isNumber(value *unstable.Node) bool {
+	return value.Kind == unstable.Integer || value.Kind == unstable.Float
+}
+
+func isDigits(value *unstable.Node) bool {
+	return value.Kind == unstable.String && isWholeNumber(string(value.Data))
+}
+
+func holds(value *unstable.Node, wanted func(*unstable.Node) bool) bool {
 	for children := value.Children(); children.Next(); {
-		if holdsNumber(children.Node()) {
+		if holds(children.Node(), wanted) {
 			return true
 		}
 	}
-	return value.Kind == unstable.Integer || value.Kind == unstable.Float
+	return wanted(value)
 }
 
 // statementsOf finds where each statement starts with a full parser, since people write these files.
@@ -63,7 +70,9 @@ func statementsOf(text []byte, lineCount int) ([]statement, error) {
 			}
 			s.path, s.first = append(s.path, string(keys.Node().Data)), number
 		}
-		s.hasNumber = s.kind == unstable.KeyValue && holdsNumber(expression.Value())
+		if s.kind == unstable.KeyValue {
+			s.hasNumber, s.hasDigits = holds(expression.Value(), isNumber), holds(expression.Value(), isDigits)
+		}
 		if len(statements) > 0 {
 			statements[len(statements)-1].last = s.first - 1
 		}
@@ -157,7 +166,9 @@ func manifestEntry(table []string, s statement, lines []line) *Node {
 		node.Needs = quotedNames(lines)
 	}
 	steer(node, path, lines)
-	node.Count, node.Claims = s.hasNumber || field.key == "version", definitions(path, len(table)+1)
+	isRequirement := slices.ContainsFunc(path, func(key string) bool { return strings.HasSuffix(key, "dependencies") })
+	node.Count = s.hasNumber || s.hasDigits && !isRequirement || field.key == "version"
+	node.Claims = definitions(path, len(table)+1)
 	return node
 }
 

@@ -44,7 +44,11 @@ func parsePackageJSON(text string, start int) (*Node, error) {
 		return nil, err
 	}
 	var setting func(member) *Node
-	setting = func(m member) *Node { return m.object(setting) }
+	setting = func(m member) *Node {
+		node := m.object(setting)
+		node.Count = node.Count || isWholeNumber(strings.Trim(m.value, `"`))
+		return node
+	}
 	return root.group(func(section member) *Node {
 		switch {
 		case slices.Contains(resolverSections, section.key):
