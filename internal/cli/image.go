@@ -72,7 +72,7 @@ func storeImage(c Call, source, platform string) (*api.ImageManifest, error) {
 	}
 	progress := NewProgress()
 	defer progress.End()
-	return ociimage.Store(c.Context(), c.Cluster, found, func(bytes int64) {
+	return ociimage.Store(c.Context(), c.Cluster, found, scratch, func(bytes int64) {
 		progress.Show("%s stored", humanize.IBytes(uint64(bytes)))
 	})
 }

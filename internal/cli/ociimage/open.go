@@ -5,6 +5,7 @@ import (
 	"archive/tar"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -32,10 +33,36 @@ func Open(ctx context.Context, source, platform, scratch string) (v1.Image, erro
 	if err != nil {
 		return nil, err
 	}
+	found, err := find(ctx, source, wanted, scratch)
+	if err != nil {
+		return nil, err
+	}
+	return found, checkArchitecture(found, wanted)
+}
+
+// checkArchitecture goes by the image's configuration, as a worker will.
+func checkArchitecture(found v1.Image, wanted *v1.Platform) error {
+	text, err := found.RawConfigFile()
+	if err != nil {
+		return err
+	}
+	var config image.Config
+	if err := json.Unmarshal(text, &config); err != nil {
+		return fmt.Errorf("its configuration is not valid: %w", err)
+	}
+	if config.Architecture != "" && config.Architecture != wanted.Architecture {
+		return fmt.Errorf("it is for %.50q, and not for %s: --platform must name the workers' platform", config.Architecture, wanted)
+	}
+	return nil
+}
+
+func find(ctx context.Context, source string, wanted *v1.Platform, scratch string) (v1.Image, error) {
 	info, err := os.Stat(source)
 	switch {
 	case err == nil && info.IsDir():
-		return openLayout(source, wanted)
+		return openFolder(source, wanted)
+	case err == nil && !info.Mode().IsRegular():
+		return openPipe(source, wanted, scratch)
 	case err == nil:
 		return openArchive(source, wanted, scratch)
 	case looksLikeFile(source):
@@ -55,18 +82,64 @@ func looksLikeFile(source string) bool {
 		slices.Contains([]string{".tar", ".gz", ".tgz", ".zst"}, filepath.Ext(source))
 }
 
+var errNoImage = errors.New("it has no index.json or manifest.json: make an archive with `docker save`")
+
+func openFolder(folder string, wanted *v1.Platform) (v1.Image, error) {
+	if has(folder, "manifest.json") && !has(folder, "index.json") {
+		return nil, errors.New("a folder must be in OCI's format, and this one is in Docker's: give it as a tar archive")
+	}
+	return openLayout(folder, wanted)
+}
+
+func has(folder, name string) bool {
+	_, err := os.Stat(filepath.Join(folder, name))
+	return err == nil
+}
+
+// openPipe copies an archive that can be read only once.
+func openPipe(source string, wanted *v1.Platform, scratch string) (v1.Image, error) {
+	pipe, err := os.Open(source)
+	if err != nil {
+		return nil, err
+	}
+	defer pipe.Close()
+	file := filepath.Join(scratch, "archive")
+	if err := save(file, pipe); err != nil {
+		return nil, err
+	}
+	return openArchive(file, wanted, scratch)
+}
+
+// openArchive reads an archive in Docker's format, in OCI's, or in both. Then only OCI's lists every platform.
 func openArchive(file string, wanted *v1.Platform, scratch string) (v1.Image, error) {
-	open := func() (io.ReadCloser, error) { return openPlain(file) }
-	if manifest, err := tarball.LoadManifest(open); err == nil && len(manifest) == 1 {
-		return tarball.Image(open, nil)
-	} else if len(manifest) > 1 {
-		return nil, fmt.Errorf("it holds %d images: save just one", len(manifest))
+	found, dockerErr := openDockerArchive(file, wanted)
+	if dockerErr == nil {
+		return found, nil
 	}
 	// The library reads an OCI layout only from a folder.
-	if err := extractLayout(file, scratch); err != nil {
+	if err := extractLayout(file, scratch); errors.As(err, new(*fs.PathError)) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("it is not a whole tar archive: %w", err)
 	}
+	if has(scratch, "manifest.json") && !has(scratch, "index.json") {
+		return nil, dockerErr
+	}
 	return openLayout(scratch, wanted)
+}
+
+func openDockerArchive(file string, wanted *v1.Platform) (v1.Image, error) {
+	open := func() (io.ReadCloser, error) { return openPlain(file) }
+	if manifest, err := tarball.LoadManifest(open); err != nil {
+		return nil, fmt.Errorf("its manifest.json is not valid: %w", err)
+	} else if len(manifest) != 1 {
+		return nil, fmt.Errorf("it holds %d images: save just one", len(manifest))
+	}
+	found, err := tarball.Image(open, nil)
+	if err != nil {
+		return nil, err
+	}
+	return found, checkArchitecture(found, wanted)
 }
 
 // openPlain reads a file that may be compressed.
@@ -88,7 +161,7 @@ func openPlain(name string) (io.ReadCloser, error) {
 	}{plain, file}, nil
 }
 
-// extractLayout writes only the regular files of an archive that an OCI layout has.
+// extractLayout writes only the regular files of an archive that an OCI layout has, and Docker's manifest.
 func extractLayout(file, folder string) error {
 	plain, err := openPlain(file)
 	if err != nil {
@@ -107,7 +180,7 @@ func extractLayout(file, folder string) error {
 			return err
 		}
 		name := path.Clean("/" + header.Name)
-		if header.Typeflag == tar.TypeReg && (name == "/index.json" || strings.HasPrefix(name, "/blobs/")) {
+		if header.Typeflag == tar.TypeReg && (name == "/index.json" || name == "/manifest.json" || strings.HasPrefix(name, "/blobs/")) {
 			if err := save(folder+name, archive); err != nil {
 				return err
 			}
@@ -131,12 +204,14 @@ func openLayout(folder string, wanted *v1.Platform) (v1.Image, error) {
 	const maxNesting = 8
 	index, err := layout.ImageIndexFromPath(folder)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.New("it has no index.json or manifest.json: make an archive with `docker save`")
+		return nil, errNoImage
 	}
 	for depth := 0; err == nil && depth < maxNesting; depth++ {
 		var chosen v1.Descriptor
 		if chosen, err = choose(index, wanted); err != nil {
 			break
+		} else if !has(folder, path.Join("blobs", chosen.Digest.Algorithm, chosen.Digest.Hex)) {
+			return nil, fmt.Errorf("it lists an image for %s, but was saved without it", wanted)
 		} else if !chosen.MediaType.IsIndex() {
 			return index.Image(chosen.Digest)
 		}

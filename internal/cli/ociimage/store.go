@@ -1,23 +1,24 @@
 package ociimage
 
 import (
-	"archive/tar"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"os"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/worker/images"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 )
 
 // Store checks an image's layers as a worker will, stores their parts, and returns the manifest that names those.
-// progress is told of the bytes so far.
-func Store(ctx context.Context, cluster *client.Client, source v1.Image, progress func(int64)) (*api.ImageManifest, error) {
+// It keeps files in the folder scratch. progress is told of the bytes so far.
+func Store(ctx context.Context, cluster *client.Client, source v1.Image, scratch string, progress func(int64)) (*api.ImageManifest, error) {
 	text, err := source.RawConfigFile()
 	if err != nil {
 		return nil, err
@@ -30,8 +31,17 @@ func Store(ctx context.Context, cluster *client.Client, source v1.Image, progres
 	if err != nil {
 		return nil, err
 	}
+	root, err := os.MkdirTemp(scratch, "root")
+	if err != nil {
+		return nil, err
+	}
+	trial, err := images.NewTrial(root)
+	if err != nil {
+		return nil, err
+	}
+	defer trial.Close()
 	manifest := &api.ImageManifest{Config: text}
-	u := &uploader{ctx: ctx, cluster: cluster, progress: progress}
+	u := &uploader{ctx: ctx, cluster: cluster, progress: progress, trial: trial}
 	for i, layer := range layers {
 		u.stored = &api.ImageLayer{}
 		if err := u.storeLayer(layer, config.RootFS.DiffIDs[i]); err != nil {
@@ -39,7 +49,7 @@ func Store(ctx context.Context, cluster *client.Client, source v1.Image, progres
 		}
 		manifest.Layers = append(manifest.Layers, u.stored)
 	}
-	return manifest, nil
+	return manifest, trial.Finish()
 }
 
 // An uploader cuts what it is given into parts.
@@ -47,7 +57,7 @@ type uploader struct {
 	ctx      context.Context
 	cluster  *client.Client
 	progress func(int64)
-	reader   image.Reader
+	trial    *images.Trial
 	bytes    int64
 	stored   *api.ImageLayer
 	part     []byte
@@ -59,7 +69,13 @@ func (u *uploader) storeLayer(layer v1.Layer, diffID string) error {
 	if kind, err := layer.MediaType(); err != nil || !kind.IsDistributable() {
 		return cmp.Or(err, fmt.Errorf("it is of the type %s, which is kept outside the image", kind))
 	}
-	plain, err := layer.Uncompressed()
+	content, err := layer.Uncompressed()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	// The library takes all of an archive's layers to be plain if the first is.
+	plain, err := image.Decompress(content)
 	if err != nil {
 		return err
 	}
@@ -68,7 +84,7 @@ func (u *uploader) storeLayer(layer v1.Layer, diffID string) error {
 	if err != nil {
 		return err
 	}
-	err = u.reader.ReadLayer(io.TeeReader(plain, compressed), diffID, func(*tar.Header, io.Reader) error { return nil })
+	err = u.trial.Apply(io.TeeReader(plain, compressed), diffID)
 	if err := cmp.Or(err, compressed.Close()); err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ type Unpacked struct {
 type Cache struct {
 	dir string
 	// envName holds the id of this boot. Nothing is synced, so no image is trusted after the machine has restarted.
+	// It also numbers the rules of unpacking, so that what other rules made is unpacked again.
 	envName string
 	// hasRoom reports whether the disk can spare so many bytes.
 	hasRoom func(bytes int64) bool
@@ -71,7 +72,7 @@ func Open(dir string, hasRoom func(bytes int64) bool) (*Cache, error) {
 		return nil, err
 	}
 	c := &Cache{dir: dir, hasRoom: hasRoom, entries: map[string]*entry{}}
-	c.envName = "env." + strings.TrimSpace(string(boot))
+	c.envName = "env2." + strings.TrimSpace(string(boot))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	left, err := os.ReadDir(dir)
 	for _, folder := range left {

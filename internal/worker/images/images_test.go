@@ -44,7 +44,7 @@ func newImage(layers ...string) *fakeImage {
 			if name, target, ok := strings.Cut(word, "->"); ok {
 				header = &tar.Header{Name: name, Typeflag: tar.TypeSymlink, Linkname: target}
 			} else if name, target, ok := strings.Cut(word, "=>"); ok {
-				header = &tar.Header{Name: name, Typeflag: tar.TypeLink, Linkname: target}
+				header = &tar.Header{Name: name, Typeflag: tar.TypeLink, Linkname: target, Mode: 0o6700}
 			} else if name, text, ok := strings.Cut(word, "="); ok {
 				header, content = &tar.Header{Name: name, Size: int64(len(text)), Mode: 0o6700}, text
 			} else if name, ok := strings.CutSuffix(word, "!"); ok {
@@ -94,6 +94,14 @@ func TestLayersApplyInOrder(t *testing.T) {
 		"a=3 h=1":                    {"a=1", "h=>a", "a=3"},
 		"d=2 f/x=2":                  {"d/x=1 f=1", "d=2 f/ f/x=2"},
 		"lib->/usr/lib usr/lib/x=2":  {"usr/lib/ lib->/usr/lib", "lib/x=2"},
+
+		"new/t=2 old->new":  {"old/t=1 new/t=2", "old->new old/.wh.t= old/.wh..wh..opq="},
+		"new/d/t=1 old/t=2": {"new/d/t=1 old->new", "old/.wh..wh..opq= old/d/.wh.t= old/t=2 old/"},
+		"new/t=1 old/t=2":   {"new/t=1 old->new", "old/t=2 .wh.old="},
+		"d/own=2 l->d":      {"d/x=1 l->d", "l/own=2 d/.wh..wh..opq= d/.wh.own="},
+		"empty=":            {"old=1", ".wh.old= empty=>.wh.old"},
+		"d/a=1 l->d":        {"d/a=1 l->d d/a=>d/a l/a=>d/a"},
+		"":                  {"null!", "void=>null"},
 	} {
 		root := t.TempDir()
 		if err := unpackInto(t, root, newImage(layers...)); err != nil || describe(t, root) != want {
@@ -143,6 +151,26 @@ func TestBadImagesAreRefusedWithTheCause(t *testing.T) {
 	} {
 		if err := unpackInto(t, t.TempDir(), f); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want %q", err, cause)
+		}
+	}
+}
+
+func TestATrialRefusesWhatAWorkerWould(t *testing.T) {
+	for layer, sound := range map[string]bool{
+		"h=>f": true, "f/x=1 .wh.f=": true, "h=>absent": false, "h=>h": false, "h=>d": false, "f/x=1": false, "etc=1": false,
+	} {
+		f := newImage("f=1 d/", layer)
+		trial, err := NewTrial(t.TempDir())
+		for i := 0; i < len(f.manifest.Layers) && err == nil; i++ {
+			plain := bytes.Join(f.manifest.Layers[i].Parts, nil)
+			err = trial.Apply(bytes.NewReader(plain), image.Digest(plain))
+		}
+		if err == nil {
+			err = trial.Finish()
+		}
+		trial.Close()
+		if workers := unpackInto(t, t.TempDir(), f); (err == nil) != sound || (workers == nil) != sound {
+			t.Errorf("%s gave %v in a trial, and %v on a worker", layer, err, workers)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 )
 
@@ -29,28 +30,21 @@ type tree struct {
 	// reserve is asked before a file of some size is written.
 	reserve func(bytes int64) error
 	buffer  []byte
-	// added has the hashes of the paths that the current layer has, and of the folders above them.
-	added map[uint64]bool
-	// dropped has the hashes of the paths that the current layer has as devices or FIFOs.
+	// dropped has the hashes of the paths that layers had as devices or FIFOs.
 	dropped map[uint64]bool
 }
 
 func openTree(folder string, reserve func(bytes int64) error) (*tree, error) {
 	root, err := unix.Open(folder, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	return &tree{root: root, reserve: reserve, buffer: make([]byte, 256<<10)}, os.NewSyscallError("open", err)
+	return &tree{root: root, reserve: reserve, buffer: make([]byte, 256<<10), dropped: map[uint64]bool{}}, os.NewSyscallError("open", err)
 }
 
 func (t *tree) close() { _ = unix.Close(t.root) } // nothing was written through it
 
-func (t *tree) open(name string, flags uint64) (int, error) {
-	const confined = unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | unix.RESOLVE_NO_XDEV
-	for {
-		fd, err := unix.Openat2(t.root, name, &unix.OpenHow{Flags: flags | unix.O_CLOEXEC, Resolve: confined})
-		// The kernel gives up if anything on the machine is renamed or mounted while it follows "..".
-		if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
-			return fd, err
-		}
-	}
+func (t *tree) open(name string, flags uint64) (int, error) { return t.openWith(name, flags, 0) }
+
+func (t *tree) openWith(name string, flags, resolve uint64) (int, error) {
+	return confine.OpenInRoot(t.root, name, flags, resolve|unix.RESOLVE_NO_XDEV)
 }
 
 // openFolder makes a folder if need be, with those above it.
@@ -68,37 +62,59 @@ func (t *tree) openFolder(name string) (int, error) {
 	return t.open(name, unix.O_PATH|unix.O_DIRECTORY)
 }
 
-func (t *tree) applyLayer(stored io.Reader, diffID string) error {
-	plain, err := image.Decompress(stored)
+// hide removes what an entry hides of the lower layers. It is given all of a layer's entries before add is given any,
+// so a whiteout hides nothing of its own layer. It follows no link, since what that leads to has another path.
+func (t *tree) hide(header *tar.Header, _ io.Reader) error {
+	above, base := path.Dir(header.Name), path.Base(header.Name)
+	hidden, isWhiteout := strings.CutPrefix(base, image.WhiteoutPrefix)
+	if !isWhiteout && header.Typeflag != tar.TypeDir {
+		return nil
+	}
+	folder, err := t.openWith(above, unix.O_PATH|unix.O_DIRECTORY, unix.RESOLVE_NO_SYMLINKS)
 	if err != nil {
+		return confine.UnlessMissing(err)
+	}
+	defer unix.Close(folder)
+	if base == image.OpaqueWhiteout {
+		names, err := t.list(above, -1)
+		for i := 0; i < len(names) && err == nil; i++ {
+			err = remove(folder, names[i])
+		}
 		return err
 	}
-	defer plain.Close()
-	t.added, t.dropped = map[uint64]bool{}, map[uint64]bool{}
-	return t.reader.ReadLayer(plain, diffID, t.apply)
+	if kind := kindOf(folder, hidden); kind != 0 && (isWhiteout || kind != unix.S_IFDIR) {
+		return remove(folder, hidden)
+	}
+	return nil
 }
 
-func (t *tree) apply(header *tar.Header, content io.Reader) error {
-	folder, base := path.Dir(header.Name), path.Base(header.Name)
-	if base == image.OpaqueWhiteout {
-		return t.removeLowerIn(folder)
+func (t *tree) add(header *tar.Header, content io.Reader) error {
+	isWhiteout := func(name string) bool { return strings.HasPrefix(path.Base(name), image.WhiteoutPrefix) }
+	switch {
+	case isWhiteout(header.Name):
+		return nil
+	case header.Typeflag != tar.TypeLink:
+		return t.put(header, content)
 	}
-	if removed, isWhiteout := strings.CutPrefix(base, image.WhiteoutPrefix); isWhiteout {
-		return t.removeLower(path.Join(folder, removed))
-	}
-	for name := header.Name; name != "." && !t.added[xxhash.Sum64String(name)]; name = path.Dir(name) {
-		t.added[xxhash.Sum64String(name)] = true
-	}
-	if header.Typeflag == tar.TypeLink && t.dropped[xxhash.Sum64String(header.Linkname)] {
+	switch target := t.inode(header.Linkname); {
+	case isWhiteout(header.Linkname):
+		header.Typeflag = tar.TypeReg // a whiteout is an empty file
+	case target == 0 && t.dropped[xxhash.Sum64String(header.Linkname)]:
 		header.Typeflag = tar.TypeFifo // so this name is dropped too
-	}
-	switch hash := xxhash.Sum64String(header.Name); header.Typeflag {
-	case tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
-		t.dropped[hash] = true
-	default:
-		delete(t.dropped, hash)
+	case target != 0 && target == t.inode(header.Name):
+		return nil // tar writes this for a file that it is given twice
 	}
 	return t.put(header, content)
+}
+
+// inode returns the number of what is at a path, or 0.
+func (t *tree) inode(name string) uint64 {
+	var found unix.Stat_t
+	if fd, err := t.open(name, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+		defer unix.Close(fd)
+		_ = unix.Fstat(fd, &found) // which leaves 0 if it fails
+	}
+	return found.Ino
 }
 
 // put replaces whatever is at an entry's name, unless both are folders.
@@ -126,12 +142,14 @@ func (t *tree) put(header *tar.Header, content io.Reader) error {
 			return err
 		}
 		return unix.Fchmodat(folder, base, 0o755, 0) // whatever the umask
-	case tar.TypeReg, tar.TypeGNUSparse:
+	case tar.TypeReg, tar.TypeCont, tar.TypeGNUSparse:
 		return t.putFile(folder, base, header, content)
 	case tar.TypeSymlink:
 		return unix.Symlinkat(header.Linkname, folder, base)
 	case tar.TypeLink:
 		return t.putHardLink(folder, base, header.Linkname)
+	case tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
+		t.dropped[xxhash.Sum64String(header.Name)] = true
 	}
 	return nil
 }
@@ -167,38 +185,11 @@ func (t *tree) putHardLink(folder int, base, target string) error {
 	return nil
 }
 
-// removeLower removes what lower layers have at a path. A whiteout hides nothing of its own layer, whichever comes first.
-func (t *tree) removeLower(name string) error {
-	if err := t.reader.Count(0); err != nil { // or whiteouts could visit the same files without end
-		return err
-	}
-	folder, err := t.open(path.Dir(name), unix.O_PATH|unix.O_DIRECTORY)
-	if err != nil {
-		return unlessMissing(err)
-	}
-	defer unix.Close(folder)
-	switch kind := kindOf(folder, path.Base(name)); {
-	case kind != 0 && !t.added[xxhash.Sum64String(name)]:
-		return remove(folder, path.Base(name))
-	case kind == unix.S_IFDIR:
-		return t.removeLowerIn(name)
-	}
-	return nil
-}
-
-func (t *tree) removeLowerIn(folder string) error {
-	names, err := t.list(folder, -1)
-	for i := 0; i < len(names) && err == nil; i++ {
-		err = t.removeLower(path.Join(folder, names[i]))
-	}
-	return err
-}
-
 // list returns up to so many of a folder's names, or all for -1. What is no folder has none.
 func (t *tree) list(folder string, most int) ([]string, error) {
 	fd, err := t.open(folder, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
-		return nil, unlessMissing(err)
+		return nil, confine.UnlessMissing(err)
 	}
 	file := os.NewFile(uintptr(fd), folder)
 	defer file.Close()
@@ -207,13 +198,6 @@ func (t *tree) list(folder string, most int) ([]string, error) {
 		return nil, nil
 	}
 	return names, err
-}
-
-func unlessMissing(err error) error {
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
-		return nil
-	}
-	return err
 }
 
 // kindOf returns the type bits of what a folder has under a name, or 0.

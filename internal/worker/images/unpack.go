@@ -44,9 +44,23 @@ func unpack(ctx context.Context, source Source, digest, folder string, reserve f
 		return nil, err
 	}
 	defer t.close()
+	var hiding image.Reader // so that nothing counts twice toward the limits
 	for i, layer := range manifest.Layers {
-		stored := &layerReader{ctx: ctx, source: source, parts: layer.Parts}
-		if err := t.applyLayer(stored, config.RootFS.DiffIDs[i]); err != nil {
+		read := func(reader *image.Reader, visit image.Visitor) error {
+			plain, err := image.Decompress(&layerReader{ctx: ctx, source: source, parts: layer.Parts})
+			if err != nil {
+				return err
+			}
+			defer plain.Close()
+			return reader.ReadLayer(plain, config.RootFS.DiffIDs[i], visit)
+		}
+		if i > 0 {
+			err = read(&hiding, t.hide)
+		}
+		if err == nil {
+			err = read(&t.reader, t.add)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("layer %d: %w", i+1, err)
 		}
 	}

@@ -31,18 +31,29 @@ var defaultEnvironment = []string{
 	"CLAUDE_ENV_FILE=" + confine.UnshadowScript,
 	// It would also compare every file with a repository of its own around each command, to display what changed.
 	"CLAUDE_CODE_BASH_EDIT_DIFF=0",
-	// LeakSanitizer needs ptrace, and without it fails every program as it exits.
-	"ASAN_OPTIONS=detect_leaks=0",
+	sanitizerOptions,
 }
+
+// LeakSanitizer needs ptrace, and without it fails every program as it exits.
+const sanitizerOptions = "ASAN_OPTIONS=detect_leaks=0"
 
 // ownHosts are the names of the sandbox's own loopback. Only some programs understand a range, so the usual address is also spelt out.
 const ownHosts = "localhost,.localhost,sandbox,127.0.0.1,127.0.0.0/8,0.0.0.0,::1"
 
-var proxyEnvironment = []string{
-	"HTTPS_PROXY=http://" + confine.ProxyAddress, "https_proxy=http://" + confine.ProxyAddress,
-	"NO_PROXY=" + ownHosts, "no_proxy=" + ownHosts,
-	"NODE_USE_ENV_PROXY=1", // otherwise Node's fetch ignores the rest
-	"JAVA_TOOL_OPTIONS=" + javaProxyOptions,
+// proxyEnvironment leads programs to the proxy. In a list, its settings follow the image's, and so prevail.
+func proxyEnvironment(imageEnv []string) []string {
+	extend := func(name, separator, value string) string {
+		if first, _ := lastValue(imageEnv, name); first != "" {
+			value = first + separator + value
+		}
+		return name + "=" + value
+	}
+	return []string{
+		"HTTPS_PROXY=http://" + confine.ProxyAddress, "https_proxy=http://" + confine.ProxyAddress,
+		extend("NO_PROXY", ",", ownHosts), extend("no_proxy", ",", ownHosts),
+		"NODE_USE_ENV_PROXY=1", // otherwise Node's fetch ignores the rest
+		extend("JAVA_TOOL_OPTIONS", " ", javaProxyOptions),
+	}
 }
 
 // goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too
@@ -68,7 +79,7 @@ var javaProxyOptions = "-Dhttps.proxyHost=" + strings.Replace(confine.ProxyAddre
 func environment(command *Command) []string {
 	lists := [][]string{defaultEnvironment, imageEnvironment(command.ImageEnv), nil, goCacheEnvironment(command), command.Env}
 	if command.Proxy != nil {
-		lists[2] = proxyEnvironment
+		lists[2] = proxyEnvironment(command.ImageEnv)
 	}
 	const usualCount = 32
 	pairs, positions := make([]string, 0, usualCount), make(map[string]int, usualCount)

@@ -14,12 +14,19 @@ var droppedFromImages = []string{
 
 // imagePath returns the folders other than /usr/bin and /bin in which an image may have programs.
 func imagePath(pairs []string) string {
-	for _, pair := range slices.Backward(pairs) {
-		if folders, found := strings.CutPrefix(pair, "PATH="); found {
-			return folders
-		}
+	if folders, found := lastValue(pairs, "PATH"); found {
+		return folders
 	}
 	return "/usr/local/bin"
+}
+
+func lastValue(pairs []string, name string) (string, bool) {
+	for _, pair := range slices.Backward(pairs) {
+		if value, found := strings.CutPrefix(pair, name+"="); found {
+			return value, true
+		}
+	}
+	return "", false
 }
 
 // imageEnvironment returns what an image's variables change in the default environment.
@@ -30,6 +37,8 @@ func imageEnvironment(pairs []string) (env []string) {
 			env = append(env, "PATH="+confine.BinaryDir+":"+value)
 		case name == "PYTHONPATH":
 			env = append(env, "PYTHONPATH="+confine.PythonDir+":"+value)
+		case name == "ASAN_OPTIONS":
+			env = append(env, sanitizerOptions+":"+value)
 		case !slices.Contains(droppedFromImages, name) && !strings.HasPrefix(name, "BRANCHYARD_"):
 			env = append(env, pair)
 		}

@@ -8,6 +8,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // SystemFolders are the host's folders that a sandbox sees whole.
@@ -120,21 +122,60 @@ func addRootfs(rootfs, folder string) error {
 	if err != nil {
 		return err
 	}
-	own := slices.AppendSeq(slices.Clone(ownFolders), maps.Keys(ownLinks))
 	for _, entry := range entries {
 		name := folder + "/" + entry.Name()
-		onTheWay := slices.ContainsFunc(own, func(path string) bool { return strings.HasPrefix(path, name+"/") })
 		switch {
-		case onTheWay && entry.IsDir():
-			err = addRootfs(rootfs, name)
-		case !onTheWay && !slices.Contains(own, name):
+		case slices.Contains(ownPaths, name):
+		case !leadsToOwn(name):
 			err = expose(rootfs+name, name, readOnly)
+		case entry.IsDir():
+			err = addRootfs(rootfs, name)
+		case entry.Type() == fs.ModeSymlink:
+			err = addLinkedFolder(rootfs, name)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+var ownPaths = slices.AppendSeq(slices.Clone(ownFolders), maps.Keys(ownLinks))
+
+// leadsToOwn reports whether a path is one of the sandbox's own, or a folder above one.
+func leadsToOwn(name string) bool {
+	return slices.ContainsFunc(ownPaths, func(own string) bool { return strings.HasPrefix(own+"/", name+"/") })
+}
+
+// addLinkedFolder stands in for a link on the way to one of the sandbox's own paths, by a folder with a link to each
+// entry of its target.
+func addLinkedFolder(rootfs, name string) error {
+	target, err := os.Readlink(host + rootfs + name)
+	if err != nil {
+		return err
+	}
+	if !path.IsAbs(target) {
+		target = "../" + target
+	}
+	root, err := os.Open(host + rootfs)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	fd, err := OpenInRoot(int(root.Fd()), name, unix.O_DIRECTORY, 0)
+	if err != nil {
+		return UnlessMissing(err)
+	}
+	folder := os.NewFile(uintptr(fd), name)
+	defer folder.Close()
+	entries, err := folder.Readdirnames(-1)
+	err = errors.Join(err, os.MkdirAll(name, 0o755))
+	for _, entry := range entries {
+		if !leadsToOwn(name + "/" + entry) {
+			err = errors.Join(err, os.Symlink(target+"/"+entry, name+"/"+entry))
+		}
+	}
+	return err
 }
 
 // addSys makes the parts of /sys from which runtimes learn their size: the lists of CPUs, and a place for each view.
