@@ -111,7 +111,7 @@ func (b *Branch) move(source, found *entry) {
 	asBackup := strings.HasPrefix(target.path, source.path)
 	vacated := !target.inherit(source, asBackup) || !asBackup || source.vacated
 	for heir := range source.heirs {
-		if heir.follows && !asBackup && !target.comesFrom(heir) {
+		if heir.follows && !target.comesFrom(heir) {
 			heir.setOrigin(target)
 		}
 	}

@@ -3,6 +3,7 @@ package branch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -18,7 +19,8 @@ type times struct {
 	lastWritten *file
 	writes      uint64 // the last file revision
 	arrivals    []arrival
-	// recent has the times that were shown and could be taken for the clock's. Programs copy them from file to file.
+	// recent has the times that were shown and could be taken for the clock's. Programs copy them from file to file,
+	// and archives keep their whole seconds, so it has those too.
 	recent map[int64]bool
 }
 
@@ -81,17 +83,19 @@ func (b *Branch) noteShown(ns int64) int64 {
 	}
 	if b.times.recent == nil {
 		b.times.recent = map[int64]bool{}
-	} else if len(b.times.recent) > 4*len(b.entries) { // keep those that a file still has
+	} else if len(b.times.recent) > 8*len(b.entries) { // keep those that a file still has
 		clear(b.times.recent)
 		for _, e := range b.entries {
-			if b.times.recent[e.shownNs] = true; e.file != nil {
-				b.times.recent[cmp.Or(e.file.mtimeNs, e.file.writtenNs)] = true
+			if b.times.addRecent(e.shownNs); e.file != nil {
+				b.times.addRecent(cmp.Or(e.file.mtimeNs, e.file.writtenNs))
 			}
 		}
 	}
-	b.times.recent[ns] = true
+	b.times.addRecent(ns)
 	return ns
 }
+
+func (t *times) addRecent(ns int64) { t.recent[ns], t.recent[ns-ns%int64(time.Second)] = true, true }
 
 // setDate gives a file a time that a program has chosen.
 func (b *Branch) setDate(f *file, ns int64) {

@@ -57,6 +57,9 @@ type supervisor struct {
 	socket   int
 	received []*os.File
 
+	// path is the sandbox's PATH.
+	path string
+
 	// starting is held while a caller's command starts, and throughout a pause.
 	starting      sync.Mutex
 	paused        bool
@@ -94,6 +97,7 @@ func serve() error {
 		return err
 	}
 	s := &supervisor{socket: socket, replies: bufio.NewWriter(os.NewFile(uintptr(socket), "socket")), running: map[string]*job{}}
+	s.path = os.Getenv("PATH")
 	for orders := bufio.NewReader(s); ; {
 		order, err := agent.ReadFrame(orders, math.MaxInt, math.MaxInt)
 		if err != nil {
@@ -158,12 +162,24 @@ func (s *supervisor) add(call string) {
 func (s *supervisor) startAside(call string, arguments [][]byte, pipes []*os.File) {
 	s.add(call)
 	env, arguments := strings.FieldsFunc(string(arguments[0]), func(r rune) bool { return r == 0 }), arguments[1:]
+	s.usePath(env)
 	go func() {
 		_, _ = exec.LookPath(string(arguments[0])) // start meets any error
 		s.starting.Lock()
 		defer s.starting.Unlock()
 		s.start(call, arguments, pipes, "", env)
 	}()
+}
+
+// usePath has programs looked for on the PATH that a command with these further variables gets.
+func (s *supervisor) usePath(env []string) {
+	path := s.path
+	for _, pair := range env {
+		if value, found := strings.CutPrefix(pair, "PATH="); found {
+			path = value
+		}
+	}
+	_ = os.Setenv("PATH", path) // it has no zero byte
 }
 
 func (s *supervisor) start(call string, arguments [][]byte, pipes []*os.File, dir string, env []string) {
