@@ -114,19 +114,22 @@ func (s *server) serveReceipts() {
 	queue := queuer(s, storeapi.Receipt, func(r *replica.Replica, _ *replica.Scratch, request *pb.ReceiptRequest) (*pb.ReceiptReply, error) {
 		return braked(r.Receipt(request))
 	})
+	unbraked := queuer(s, storeapi.Receipt, plain((*replica.Replica).Receipt))
 	storeapi.Receipt.HandleAsync(s.node.Server, func(request *pb.ReceiptRequest, reply func(*pb.ReceiptReply, error)) {
-		if caughtUp := s.warmed.Load() && s.shards[keys.ShardOfName(request.Run, len(s.shards))].current.Load(); !caughtUp && !s.halted() {
-			reply(nil, errBraking)
-			return
-		}
+		shard, diverged := keys.ShardOfName(request.Run, len(s.shards)), false
 		var none *pb.ReceiptReply
 		_ = s.with(func(r *replica.Replica) error {
-			none = r.NoReceipt(request)
+			none, diverged = r.NoReceipt(request), r.HasDiverged(shard)
 			return nil
 		})
-		if none != nil {
+		switch caughtUp := s.warmed.Load() && s.shards[shard].current.Load(); {
+		case diverged: // the leader refuses new runs, and a backup needs the receipts of images
+			unbraked(request, reply, true)
+		case !caughtUp && !s.halted():
+			reply(nil, errBraking)
+		case none != nil:
 			reply(braked(none, nil))
-		} else {
+		default:
 			queue(request, reply, true)
 		}
 	})

@@ -51,5 +51,5 @@ func (l *Leader) getHead(request *pb.GetHead) *pb.Response {
 	if request.GetPin() {
 		horizon = l.nodes.pins.pinRetained(horizon, l.clock)
 	}
-	return &pb.Response{Error: l.nodes.wentBack(), Horizon: horizon}
+	return &pb.Response{Error: l.nodes.wentBack(), Horizon: horizon, Index: l.nodes.stuckAt()}
 }

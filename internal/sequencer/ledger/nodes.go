@@ -116,6 +116,7 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	node.Lost, node.Draining = false, draining
 	node.Stopping = node.Role == roleWorker && (beat.Stopping || !fresh && known.Stopping)
 	node.Stall, node.Excluded = known.GetStall(), known.GetExcluded()
+	node.ForeignVersion = nm.rollback.foreignVersion(node.Name)
 	if !node.EqualVT(known) {
 		nm.reconfigure(&pb.Reconfigured{SetNode: node})
 		if node.Role == roleStore {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,14 +34,23 @@ type replicaOf struct {
 }
 
 func newRollback(t *term) rollback {
-	sequencers := 0
+	sequencers, ahead := 0, map[string]uint64{}
 	for _, node := range t.state.config.Nodes {
 		if node.Role == roleSequencer {
 			sequencers++
+		} else if node.ForeignVersion != nil && !node.Lost { // one that is down may be gone for good
+			ahead[node.Name] = *node.ForeignVersion
 		}
 	}
 	alone := sequencers == 1
-	return rollback{ahead: map[string]uint64{}, unheard: alone || t.options.FromDisk, alone: alone, agreed: map[replicaOf]bool{}}
+	return rollback{ahead: ahead, unheard: alone || t.options.FromDisk, alone: alone, agreed: map[replicaOf]bool{}}
+}
+
+func (b *rollback) foreignVersion(store string) *uint64 {
+	if version, ahead := b.ahead[store]; ahead {
+		return new(version)
+	}
+	return nil
 }
 
 // stamps numbers a term's batches, from a start that no other term has.
@@ -118,6 +128,26 @@ func (nm *nodeManager) wentBack() string {
 	store := slices.Min(slices.Collect(maps.Keys(nm.rollback.ahead)))
 	return fmt.Sprintf("the sequencers' log ends at version %d, and %s has version %d, with entries that this log lacks: "+
 		"put their newest disks back, or restore a backup to a new cluster", nm.state.head, store, nm.rollback.ahead[store])
+}
+
+// stuckAt returns the lowest index past which no running replica of some shard will go, or 0. Reads must not wait for more.
+func (nm *nodeManager) stuckAt() (index uint64) {
+	if len(nm.rollback.ahead) == 0 {
+		return 0
+	}
+	for i, shard := range nm.state.config.Shards {
+		furthest, stuck := uint64(0), true
+		for _, store := range shard.Replicas {
+			if !nm.state.nodes[store].GetLost() {
+				progress := nm.progress(store, i)
+				furthest, stuck = max(furthest, progress.GetAppliedIndex()), stuck && progress.GetDiverged()
+			}
+		}
+		if stuck && furthest > 0 {
+			index = min(cmp.Or(index, furthest), furthest)
+		}
+	}
+	return index
 }
 
 // keptFromLog holds or refuses a call that would start a run or commit, while the log is in doubt.

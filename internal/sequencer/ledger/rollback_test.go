@@ -94,3 +94,31 @@ func TestSeveralVotersWaitForNoStoreThatIsDown(t *testing.T) {
 	c.pass(2 * otherLease)
 	same(t, accepted.Response != nil && accepted.Status != pb.Response_INVALID, true)
 }
+
+func TestTheNextLeaderKnowsOfAStoreThatIsAhead(t *testing.T) {
+	c := newWitnessed(t, 3)
+	c.options.FromDisk = false
+	ahead := c.applied()
+	ahead.AppliedVersion++
+	c.report("a", ahead)
+	c.failOver()
+	c.send(c.acceptance("", "refused")).is(pb.Response_INVALID)
+	c.report("a", c.applied()) // its disk was emptied
+	c.failOver()
+	c.start("accepted")
+}
+
+func TestReadsWaitForNoEntryThatEveryReplicaRefuses(t *testing.T) {
+	c := newWitnessed(t, 3)
+	position := func() uint64 {
+		return c.send(&pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}).ok().Index
+	}
+	stuck := c.applied()
+	stuck.Diverged = true
+	c.report("a", stuck)
+	c.report("b", stuck)
+	c.report("c", c.applied())
+	same(t, position(), c.index)
+	c.report("c", stuck)
+	same(t, position(), stuck.AppliedIndex)
+}

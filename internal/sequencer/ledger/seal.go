@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -38,6 +40,6 @@ func (s *Sealer) Seal(d *Decided) {
 		c.end.Commit.Hash = s.hash
 	}
 	for _, reply := range d.Replies {
-		reply.Response.Index = d.index
+		reply.Response.Index = cmp.Or(reply.Response.Index, d.index)
 	}
 }

@@ -10,7 +10,8 @@ import (
 var ErrDiverged = errors.New("the sequencers' log is not the one that this store has followed")
 
 // checkFollows refuses a feed whose next batch for a shard follows another than the last that the shard applied.
-func (r *Replica) checkFollows(feed *Feed) error {
+// It marks every such shard.
+func (r *Replica) checkFollows(feed *Feed) (err error) {
 	for _, number := range feed.shards {
 		s := r.shards[number]
 		at := s.at.Load()
@@ -23,10 +24,16 @@ func (r *Replica) checkFollows(feed *Feed) error {
 		}
 		if previous := feed.entries[next].batch.PreviousStamp; previous != 0 && previous != at.stamp {
 			s.divergedAt.Store(at)
-			return fmt.Errorf("shard %d, after log entry %d: %w", number, at.index, ErrDiverged)
+			err = fmt.Errorf("shard %d, after log entry %d: %w", number, at.index, ErrDiverged)
 		}
 	}
-	return nil
+	return err
+}
+
+// HasDiverged reports whether a shard has refused the log, and so will not catch up.
+func (r *Replica) HasDiverged(number int) bool {
+	s, at, err := r.held(uint32(number))
+	return err == nil && s.hasDiverged(at)
 }
 
 // hasDiverged holds until the shard goes on, as it does once the sequencers have their newest disks back.

@@ -271,9 +271,11 @@ type Node struct {
 	// A worker that has been told to stop. The leader sets it, so that the next leader knows too.
 	Stopping bool `protobuf:"varint,33,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// See package upgrade. Release 0.4 does not set it.
-	Release       uint32 `protobuf:"varint,34,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Release uint32 `protobuf:"varint,34,opt,name=release,proto3" json:"release,omitempty"`
+	// The version of a store that has followed another log. The leader sets it, so that the next leader knows too.
+	ForeignVersion *uint64 `protobuf:"varint,45,opt,name=foreign_version,json=foreignVersion,proto3,oneof" json:"foreign_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -432,6 +434,13 @@ func (x *Node) GetRelease() uint32 {
 	return 0
 }
 
+func (x *Node) GetForeignVersion() uint64 {
+	if x != nil && x.ForeignVersion != nil {
+		return *x.ForeignVersion
+	}
+	return 0
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -579,7 +588,7 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\aremoved\x18\x02 \x03(\tR\aremoved\x12+\n" +
 	"\x11oldest_generation\x18\x03 \x01(\rR\x10oldestGeneration\x122\n" +
 	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\x12%\n" +
-	"\x0eoldest_release\x18\x05 \x01(\rR\roldestRelease\"\xdc\x03\n" +
+	"\x0eoldest_release\x18\x05 \x01(\rR\roldestRelease\"\x9e\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -601,7 +610,9 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\vknows_trust\x18  \x01(\bR\n" +
 	"knowsTrust\x12\x1a\n" +
 	"\bstopping\x18! \x01(\bR\bstopping\x12\x18\n" +
-	"\arelease\x18\" \x01(\rR\arelease\"W\n" +
+	"\arelease\x18\" \x01(\rR\arelease\x12,\n" +
+	"\x0fforeign_version\x18- \x01(\x04H\x00R\x0eforeignVersion\x88\x01\x01B\x12\n" +
+	"\x10_foreign_version\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +
@@ -653,6 +664,7 @@ func file_branchyard_cluster_config_proto_init() {
 	if File_branchyard_cluster_config_proto != nil {
 		return
 	}
+	file_branchyard_cluster_config_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

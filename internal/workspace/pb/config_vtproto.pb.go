@@ -147,6 +147,10 @@ func (m *Node) CloneVT() *Node {
 	r.KnowsTrust = m.KnowsTrust
 	r.Stopping = m.Stopping
 	r.Release = m.Release
+	if rhs := m.ForeignVersion; rhs != nil {
+		tmpVal := *rhs
+		r.ForeignVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -449,6 +453,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Release != that.Release {
+		return false
+	}
+	if p, q := this.ForeignVersion, that.ForeignVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.Schedules != that.Schedules {
@@ -811,6 +818,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.ForeignVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ForeignVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Release != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Release))
@@ -1244,6 +1258,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Release != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Release))
+	}
+	if m.ForeignVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ForeignVersion))
 	}
 	if m.Schedules {
 		n += 3
@@ -2290,6 +2307,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForeignVersion = &v
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)
@@ -3651,6 +3688,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForeignVersion = &v
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)
