@@ -24,13 +24,15 @@ type Settings struct {
 	Tenants map[string]*api.Tenant
 	// PolicyVersion is the commit that set the policy.
 	PolicyVersion uint64
-	Images        []*api.Image
+	// Collects says that `retain` is set.
+	Collects bool
+	Images   []*api.Image
 }
 
 // NewSettings parses a configuration. A policy that this build cannot parse merges nothing, which is safe.
 func NewSettings(config *pb.Config) *Settings {
 	s := &Settings{Epoch: config.Epoch, Tenants: make(map[string]*api.Tenant, len(config.Tenants))}
-	s.PolicyVersion, s.Images = config.PolicyVersion, config.Images
+	s.PolicyVersion, s.Images, s.Collects = config.PolicyVersion, config.Images, config.KeepVersions > 0
 	if parsed, err := policy.Parse(config.Policy); err == nil {
 		s.Policy = parsed
 	}

@@ -21,6 +21,7 @@ func (s *session) addRepository(socket Socket) error {
 		Branch: s.branch, Stores: s.host.Stores, Cache: s.host.GitCache, Memory: s.host.Memory.For(s.spec.Tenant),
 		Rules:       func() access.Rules { return access.Rules{Tenant: s.currentTenant()} },
 		Head:        s.newestVersion,
+		Keep:        s.historyKeeper(),
 		ReadHistory: func() { s.readHistory.Store(true) },
 	}
 	if check, isCheck := socket.(checkoutSocket); isCheck {

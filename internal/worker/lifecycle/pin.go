@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -25,4 +26,22 @@ func (s *session) pin(version uint64) error {
 		return fmt.Errorf("version %d: %w", version, storeclient.ErrCollected)
 	}
 	return err
+}
+
+// historyKeeper is pinFrom for a git repository, whose oldest version only rises. It asks the leader once, when there
+// is a need.
+func (s *session) historyKeeper() func(version uint64) (uint64, error) {
+	var oldest atomic.Pointer[uint64]
+	return func(version uint64) (uint64, error) {
+		if kept := oldest.Load(); kept != nil {
+			return max(version, *kept), nil
+		} else if !(world{Run: s.Run}).Settings().Collects {
+			return version, nil
+		}
+		kept, err := s.pinFrom(version)
+		if err == nil {
+			oldest.Store(&kept)
+		}
+		return kept, err
+	}
 }

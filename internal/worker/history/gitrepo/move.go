@@ -36,7 +36,11 @@ func (r *Repository) catchUp(named []string, always bool) error {
 		return err
 	}
 	current, version := r.current.Load(), r.Branch.Version()
-	if !slices.Equal(current.trunk.view, viewOf(r.Rules())) || current.trunk.imported.removed {
+	kept, err := r.Keep(current.trunk.base) // `retain` may be newer than the trunk, or the trunk a snapshot's
+	if err != nil {
+		return err
+	}
+	if min(kept, version) > current.trunk.base || !slices.Equal(current.trunk.view, viewOf(r.Rules())) || current.trunk.imported.removed {
 		return r.move(current, version)
 	}
 	if version == current.trunk.head {

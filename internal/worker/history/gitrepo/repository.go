@@ -40,6 +40,8 @@ type Options struct {
 	Head func() (uint64, error)
 	// ReadHistory hears that the run has looked at the commits before its own.
 	ReadHistory func()
+	// Keep holds a version and all after it against `retain`, or as many as are left. It returns the oldest of those.
+	Keep func(version uint64) (uint64, error)
 	// Checkout is set in a check. The run's change is then the commit Pending, on top of the trunk.
 	Checkout *branch.Checkout
 	Pending  agent.Commit

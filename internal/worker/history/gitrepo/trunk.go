@@ -118,6 +118,11 @@ func distinct(list []string) []string { return slices.Compact(slices.Sorted(slic
 // newTrunk reads the records of the versions after base, and no directory. It follows an earlier one, or nil.
 func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error) {
 	r.shownVersion.Store(head)
+	base, err := r.Keep(base)
+	if err != nil {
+		return nil, err
+	}
+	base = min(base, head)
 	ends, err := r.past(head).Ends(r.ctx, base+1, head)
 	for errors.Is(err, storeclient.ErrCollected) && base < head {
 		base += (head - base + 1) / 2
