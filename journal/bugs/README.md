@@ -1,6 +1,6 @@
 # Bugs
 
-The fixes were tried with the finders' own scripts. Nobody but their author has yet reviewed them, or the tests that changed with them.
+The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewed only by their authors. Each later group was also tried by a model that wrote none of it, which judged the changed tests too. What those testers then fixed themselves has had no second tester.
 
 | bug | area | state |
 | --- | --- | --- |
@@ -554,3 +554,21 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [After a refresh, a stash could not be popped, nor git am aborted](refresh-strands-a-stash.md) | git | fixed |
 | [Git said that a directory was unchanged, and that was no read](sameness-is-no-read.md) | git | fixed |
 | [git merge and git rebase failed in a run](merge-and-rebase-fail.md) | git | fixed |
+| [A copy hides a store of another log](copy-hides-a-store-of-another-log.md) | ledger | open |
+| [An election forgot that the log had gone back](election-forgets-an-old-disk.md) | ledger | fixed |
+| [No backup could be taken after an old disk](no-backup-after-an-old-disk.md) | ledger | fixed |
+| [A rename to a longer name landed an ignored link](longer-name-lands-a-linked-copy.md) | mount | fixed |
+| [An unpacked output was newer than a later edit](unpacked-output-is-newer-than-a-later-edit.md) | mount | fixed |
+| [Renumbering committed files loses the last](renumbered-files-lose-the-last.md) | mount | open |
+| [`git blame` died under `retain`](blame-dies-under-retain.md) | retain | fixed |
+| [A whiteout deleted through a link](whiteout-deletes-through-a-link.md) | sandbox | fixed |
+| [An allowed host dropped an image's Java options](allowed-host-drops-images-java-options.md) | sandbox | fixed |
+| [An image lost its linked /home](image-loses-its-linked-home.md) | sandbox | fixed |
+| [An image with a hard link to a whiteout could not start](image-with-link-to-whiteout-cannot-start.md) | sandbox | fixed |
+| [An image with mixed layers was refused](image-with-mixed-layers-is-refused.md) | sandbox | fixed |
+| [The proxy dropped an image's Java options](proxy-drops-an-images-java-options.md) | sandbox | fixed |
+| [`image add` denied a manifest that was there](image-add-denies-the-manifest.md) | sandbox | fixed |
+| [`image add` ignored `--platform`](image-add-ignores-the-platform.md) | sandbox | fixed |
+| [A common word as a secret drops a snapshot's stash](common-secret-drops-a-snapshots-stash.md) | tenants | open |
+| [An open branch ignored a `PATH` among the secrets](open-branch-ignores-a-secret-path.md) | tenants | fixed |
+| [An image with links in /dev could not start](image-with-dev-links-cannot-start.md) | use | fixed |

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -15,12 +16,12 @@ import (
 // watched is a branch that notes what it is told about replies.
 type watched struct {
 	losing
-	hold    func() func()
-	unheard bool
+	hold    atomic.Pointer[func() func()]
+	unheard atomic.Bool
 }
 
-func (w *watched) SealUnder(hold func() func()) { w.hold = hold }
-func (w *watched) RestartUnheard()              { w.unheard = true }
+func (w *watched) SealUnder(hold func() func()) { w.hold.Store(&hold) }
+func (w *watched) RestartUnheard()              { w.unheard.Store(true) }
 
 // ask returns a connection in which the reply to a request waits.
 func ask(t *testing.T, server *agentserver.Server, request string) *os.File {
@@ -66,9 +67,9 @@ func TestACallWhoseReplyIsNotReadTakesNothingAway(t *testing.T) {
 			}
 			c.then(ask(t, server, request))
 			c.then(ask(t, server, "17\nsubmit_or_restart"))
-			b.hold()()
-			if left, _ := b.Messages("box"); (len(left) == 0) != c.heard || b.unheard == c.heard {
-				t.Errorf("a caller that %s left %q after %q, and unheard is %v", name, left, request, b.unheard)
+			(*b.hold.Load())()()
+			if left, _ := b.Messages("box"); (len(left) == 0) != c.heard || b.unheard.Load() == c.heard {
+				t.Errorf("a caller that %s left %q after %q, and unheard is %v", name, left, request, b.unheard.Load())
 			}
 		}
 	}

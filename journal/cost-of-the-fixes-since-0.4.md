@@ -1,0 +1,18 @@
+# What the fixes since 0.4 cost
+
+fd003297 and 436ed8de ran in turn, three times each, on a machine of 32 cores that did nothing else. Each had a fresh local cluster with six workers.
+
+| | fd003297 | 436ed8de |
+| --- | --- | --- |
+| `bench commit-path --duration 10s`, commits/s | 15,743; 19,793; 20,610 | 17,182; 20,080; 15,113 |
+| `bench tidewater --scale 0.05 --duration 10s --drain 20s --agents mount`, commit p99 in ms | 22.0; 22.0; 21.7 | 21.9; 21.8; 22.2 |
+| its added wait p50, ms | 47.8; 37.4; 35.5 | 38.5; 37.8; 36.6 |
+| its CPU for a commit, ms: workers | 24.5; 18.4; 17.2 | 21.2; 20.7; 20.6 |
+| sequencers | 3.39; 3.55; 3.24 | 3.78; 3.80; 3.68 |
+| stores | 4.01; 4.22; 3.88 | 3.60; 3.69; 3.64 |
+| gateways | 1.44; 1.09; 1.03 | 1.19; 1.17; 1.16 |
+
+The commit path's median fell by 13% and the workers' CPU rose by 12%, but both lie within 0.4's own range. The sequencers' CPU rose by 11%, outside it.
+Deleting the timers' slack and the huge pages is the likely cause. No fix was timed alone.
+
+These agents use no git, refresh, check, campaign or image, so those fixes' costs are not in the table. [Cold checks](cold-checks.md) cost far more than anything here.
