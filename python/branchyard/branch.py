@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import gc
 import io
@@ -336,8 +337,9 @@ class Branch:
 def _flush_files() -> None:
     """Write out what Python holds for standard output and for open files, as exiting does."""
     for stream in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
-        if stream is not None and not getattr(stream, "closed", False):
-            stream.flush()
+        if stream is not None:
+            with contextlib.suppress(OSError, ValueError, AttributeError):  # closed, detached, or no stream at all
+                stream.flush()
     for file in gc.get_objects():
         if issubclass(type(file), (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)):
             try:

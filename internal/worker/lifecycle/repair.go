@@ -19,6 +19,8 @@ const (
 	staleVariableSize = 64 << 10
 	// namedWinners bounds the commits whose run a repair looks up.
 	namedWinners = 64
+	// maxUnheardReruns bounds how often an agent is run again for a message that it never read.
+	maxUnheardReruns = 5
 )
 
 // rerun gives a repair up. The attempt has been counted already, so the agent's rerun is that same attempt.
@@ -50,6 +52,12 @@ func (s *session) sealWork() error {
 			return s.staleSnapshot(s.inheritedConflicts(), true)
 		}
 		s.setAside()
+		if s.unheard.Load() && s.attempt.Load().Attempt == s.began { // no conflict has counted this rerun
+			if s.unheardReruns++; s.unheardReruns > maxUnheardReruns || s.fewerAttempts() != 0 && s.lastAttempt() {
+				return &ending{outcome: api.Aborted, reason: api.ReasonLimit,
+					detail: "It left a message unread and received a later one, and may not be run again. Nothing was committed."}
+			}
+		}
 		return s.rerun(why)
 	}
 	if err := s.seal(); err != nil {

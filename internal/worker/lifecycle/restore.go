@@ -173,6 +173,9 @@ func (s *session) resume(saved *pb.SavedRun) ([]*pb.Stale, error) {
 		return nil, err
 	}
 	stale, err := s.branch.Resume(saved.Branch, judge{s})
+	if err == nil && len(stale) == 0 { // a dropped write may be all that it owes
+		err = s.branch.Inherit()
+	}
 	s.start.stale = len(stale)+len(s.branch.Owed())+len(saved.Undelivered) > 0
 	return stale, err
 }

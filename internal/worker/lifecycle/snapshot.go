@@ -56,6 +56,12 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if s.spec.Open { // a conflict hands its caller the dropped writes, as a refresh does
+		saved.Branch.Debts = slices.DeleteFunc(saved.Branch.Debts, func(d *pb.SavedDebt) bool {
+			_, owed := slices.BinarySearch(saved.Branch.Owed, d.Stale.Path)
+			return d.Stale.Dropped && !owed
+		})
+	}
 	id, serial, err := s.store(saved)
 	if err != nil {
 		return "", err
