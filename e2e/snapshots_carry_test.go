@@ -4,6 +4,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/branchyard/branchyard/api"
 )
 
 // move has the branch's worker stop, and starts it again once the branch has left.
@@ -70,8 +72,11 @@ func TestASnapshotCarriesItsSandbox(t *testing.T) {
 	const script = `cd /tmp; echo $A $B >> a; cat b; stat -c %a shut; chmod -R u+rx shut; cat shut/c
 		dd if=/dev/zero of=/dev/null bs=200M count=1 2> /dev/null || echo $?`
 	const want = "one\nold new\n0\ntwo\n"
-	if got := c.try("run", "--dry-run", "--from", second, "--", "sh", "-ec", script).stdout; got != want+"137\n" {
+	if got := c.try("run", "--id", "small", "--dry-run", "--from", second, "--", "sh", "-ec", script).stdout; got != want+"137\n" {
 		t.Errorf("got %q", got)
+	}
+	if r := c.receipt("small"); r.Outcome != api.Killed || r.Reason != api.ReasonMemoryLimit {
+		t.Errorf("the run that lost a process ended %v", r)
 	}
 	if got := c.sh(script, "--from", second, "--memory", "512MiB"); got != want {
 		t.Errorf("with a limit of its own, got %q", got)

@@ -1,7 +1,11 @@
-# Renumbering committed files loses the last
+# Renumbering ignored files lost the last
 
-- **Who found it.** A tester of the fixes to checks and the mount, a model that wrote none of the code.
-- **How it showed.** `mv 2.out 3.out; mv 1.out 2.out` exits 0 and lands no `3.out`, if both were committed and `.gitignore` matches them. The receipt names it as left out.
-- **Cause.** A moved file [is a backup](../what-is-scratch.md) once its old path has any file, even another of the workspace.
-- **Fix.** None has been tried. A path would have to record that its present file has a lineage of its own.
-- **Test.** [faults/mount/renumbered-files-lose-the-last.sh](../../faults/mount/renumbered-files-lose-the-last.sh).
+**Who found it.** A tester of the fixes to the mount, a model that wrote none of the code.
+
+**How it showed.** With tracked files that `.gitignore` matches, `mv 2.out 3.out; mv 1.out 2.out` landed without `3.out`.
+
+**Cause.** Any file at the old path was taken for a later version of the one that had left, which made that one a backup.
+
+**Fix.** Another file of the workspace that is moved there is no later version. A file that left for a longer name, as backups do, still counts as one.
+
+**Test.** `faults/mount/renumbered-files-lose-the-last.sh`.

@@ -20,6 +20,8 @@ type lineage struct {
 	follows bool
 	// vacated says that it has been removed since, or has moved on and not as a backup.
 	vacated bool
+	// taken says that another file of the workspace has been moved here, which is no later version of one that left.
+	taken bool
 	// indexed says that git's index has the path.
 	indexed bool
 }
@@ -46,7 +48,7 @@ func (e *entry) supersedes(heir *entry) bool {
 	switch {
 	case !e.changed:
 		return !e.tracked
-	case e.file == nil:
+	case e.file == nil, e.taken && !heir.follows:
 		return false
 	}
 	return !e.file.isLink() || heir.follows && !bytes.HasSuffix(e.file.own.memory, []byte(baseName(heir.path)))
@@ -108,6 +110,7 @@ func (b *Branch) move(source, found *entry) {
 	if (source.isHome() || source.tracked) && !slices.Contains(target.renames, source) {
 		source.renames, target.renames = append(source.renames, target), append(target.renames, source)
 	}
+	target.taken = target.taken || source.isTracked() && !source.comesFrom(target)
 	asBackup := strings.HasPrefix(target.path, source.path)
 	vacated := !target.inherit(source, asBackup) || !asBackup || source.vacated
 	for heir := range source.heirs {

@@ -213,7 +213,7 @@ func (b *Branch) loadEntry(e *entry, saved *pb.SavedEntry) {
 	if e.namesRead {
 		b.count(keys.Names(e.path))
 	}
-	e.follows, e.vacated, e.indexed = saved.Follows, saved.Vacated, saved.Indexed
+	e.follows, e.vacated, e.indexed, e.taken = saved.Follows, saved.Vacated, saved.Indexed, saved.Taken
 	if saved.Origin != "" {
 		e.setOrigin(b.entryAt(saved.Origin))
 	}

@@ -598,6 +598,7 @@ type SavedEntry struct {
 	ShownNs       int64 `protobuf:"varint,40,opt,name=shown_ns,json=shownNs,proto3" json:"shown_ns,omitempty"`
 	Vacated       bool  `protobuf:"varint,41,opt,name=vacated,proto3" json:"vacated,omitempty"`
 	Follows       bool  `protobuf:"varint,42,opt,name=follows,proto3" json:"follows,omitempty"`
+	Taken         bool  `protobuf:"varint,49,opt,name=taken,proto3" json:"taken,omitempty"`
 	Indexed       bool  `protobuf:"varint,43,opt,name=indexed,proto3" json:"indexed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -790,6 +791,13 @@ func (x *SavedEntry) GetVacated() bool {
 func (x *SavedEntry) GetFollows() bool {
 	if x != nil {
 		return x.Follows
+	}
+	return false
+}
+
+func (x *SavedEntry) GetTaken() bool {
+	if x != nil {
+		return x.Taken
 	}
 	return false
 }
@@ -1602,7 +1610,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
 	"\bfirst_ns\x18\x03 \x01(\x03R\afirstNs\x12\x17\n" +
 	"\alast_ns\x18\x04 \x01(\x03R\x06lastNs\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xd4\x05\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xea\x05\n" +
 	"\n" +
 	"SavedEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
@@ -1631,7 +1639,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\aupdated\x18\x13 \x01(\bR\aupdated\x12\x19\n" +
 	"\bshown_ns\x18( \x01(\x03R\ashownNs\x12\x18\n" +
 	"\avacated\x18) \x01(\bR\avacated\x12\x18\n" +
-	"\afollows\x18* \x01(\bR\afollows\x12\x18\n" +
+	"\afollows\x18* \x01(\bR\afollows\x12\x14\n" +
+	"\x05taken\x181 \x01(\bR\x05taken\x12\x18\n" +
 	"\aindexed\x18+ \x01(\bR\aindexed\"\xd5\x01\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +

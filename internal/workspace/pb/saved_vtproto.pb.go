@@ -318,6 +318,7 @@ func (m *SavedEntry) CloneVT() *SavedEntry {
 	r.ShownNs = m.ShownNs
 	r.Vacated = m.Vacated
 	r.Follows = m.Follows
+	r.Taken = m.Taken
 	r.Indexed = m.Indexed
 	if rhs := m.Listing; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
@@ -1115,6 +1116,9 @@ func (this *SavedEntry) EqualVT(that *SavedEntry) bool {
 		return false
 	}
 	if this.Indexed != that.Indexed {
+		return false
+	}
+	if this.Taken != that.Taken {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2158,6 +2162,18 @@ func (m *SavedEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Taken {
+		i--
+		if m.Taken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Indexed {
 		i--
@@ -3422,6 +3438,9 @@ func (m *SavedEntry) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Indexed {
+		n += 3
+	}
+	if m.Taken {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6136,6 +6155,26 @@ func (m *SavedEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Indexed = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Taken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Taken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10323,6 +10362,26 @@ func (m *SavedEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Indexed = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Taken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Taken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
@@ -34,6 +35,20 @@ const config = `[core]
 	url = branchyard::trunk
 	fetch = +refs/heads/*:refs/remotes/origin/*
 `
+
+var generatedText = lazy.Regexp(`(?m)^([0-9a-f]{40,}\s)+|\d+ [+-]\d{4}|refs/(heads|remotes/origin)/main`)
+
+// AgentsText returns a file under .git without the settings of a fresh clone, and without git's own ids and times.
+func AgentsText(file []byte) string {
+	var kept strings.Builder
+	fresh := "\n" + config + trackingConfig
+	for line := range strings.Lines(string(file)) {
+		if !strings.Contains(fresh, "\n"+line) {
+			kept.WriteString(line)
+		}
+	}
+	return generatedText().ReplaceAllString(kept.String(), "\n")
+}
 
 const trackingConfig = "[branch %q]\n\tremote = origin\n\tmerge = refs/heads/main\n"
 
