@@ -572,3 +572,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A common word as a secret drops a snapshot's stash](common-secret-drops-a-snapshots-stash.md) | tenants | open |
 | [An open branch ignored a `PATH` among the secrets](open-branch-ignores-a-secret-path.md) | tenants | fixed |
 | [An image with links in /dev could not start](image-with-dev-links-cannot-start.md) | use | fixed |
+| [Kept changes cannot do without a dropped write](closed-branch-cannot-waive-a-write.md) | apply | open |
+| [An unread message ran its agent again for ever](unread-message-reruns-for-ever.md) | libraries | fixed |
+| [Python's `submit` failed on a replaced standard output](python-submit-fails-on-a-replaced-stdout.md) | libraries | fixed |
+| [A run from a snapshot of a repair was started again for ever](snapshot-of-a-repair-runs-for-ever.md) | runs | fixed |

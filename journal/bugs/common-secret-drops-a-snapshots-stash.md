@@ -1,7 +1,11 @@
-# A common word as a secret drops a snapshot's stash
+# A common secret dropped a snapshot's stash
 
-- **Who found it.** A tester of the fixes to checks and the mount, a model that wrote none of the code.
-- **How it showed.** With the secret `USE_TLS=true`, a snapshot has none of the commits, index or stash of git, and `branch snapshot` says nothing. Release 0.4 did not have this.
-- **Cause.** [The search for secrets](snapshot-stores-a-secret.md) also covers the settings that the runtime writes under `.git`.
-- **Fix.** None yet.
-- **Test.** [faults/tenants/common-secret-drops-a-snapshots-stash.sh](../../faults/tenants/common-secret-drops-a-snapshots-stash.sh).
+**Who found it.** A tester of the fixes to checks and settings, a model that wrote none of the code.
+
+**How it showed.** With the secret `USE_TLS=true`, every snapshot lacked git's commits and stash. 0.4 kept them.
+
+**Cause.** [The fix for secrets in snapshots](snapshot-stores-a-secret.md) also searched the settings that the runtime itself writes.
+
+**Fix.** It leaves out a fresh clone's settings, and git's own ids and times. A secret that is a word of git's logs, such as `commit`, still drops them, with a line in the run's log.
+
+**Test.** `faults/tenants/common-secret-drops-a-snapshots-stash.sh`.

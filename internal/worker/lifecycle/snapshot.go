@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -148,11 +149,11 @@ func (s *session) dropGitWithSecret(saved *pb.SavedRun) {
 	if len(hidden) == 0 || saved.Repository == nil {
 		return
 	}
-	hasSecret := func(text []byte) bool { return hidden.Mask(string(text)) != string(text) }
+	hasSecret := func(text string) bool { return hidden.Mask(text) != text }
 	inGitDir := func(e *pb.SavedEntry) bool {
-		return access.Within(e.Path, branch.GitDir) && utf8.Valid(e.File.GetOwn()) && hasSecret(e.File.GetOwn())
+		return access.Within(e.Path, branch.GitDir) && utf8.Valid(e.File.GetOwn()) && hasSecret(gitrepo.AgentsText(e.File.GetOwn()))
 	}
-	if message, _ := s.ownMessage.Load().(string); hasSecret([]byte(message)) || slices.ContainsFunc(saved.Branch.Entries, inGitDir) {
+	if message, _ := s.ownMessage.Load().(string); hasSecret(message) || slices.ContainsFunc(saved.Branch.Entries, inGitDir) {
 		fmt.Fprintln(s.Output.stream(true), "branchyard: the snapshot has the files but not git's commits, index and stash, because those hold a secret")
 		saved.Repository = nil
 		branch.DropGitDir(saved.Branch)
