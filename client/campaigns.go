@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -37,6 +40,14 @@ type CampaignRun struct {
 	Message string            `json:"message,omitempty"`
 	// After names the runs of the campaign that must succeed before this one starts.
 	After []string `json:"after,omitempty"`
+}
+
+func (r CampaignRun) isUTF8() bool {
+	texts := slices.Concat([]string{r.ID, r.Message}, r.Command, r.After)
+	for name, value := range r.Env {
+		texts = append(texts, name, value)
+	}
+	return utf8.ValidString(strings.Join(texts, " "))
 }
 
 // CampaignOptions apply to the runs that one call adds.
@@ -77,7 +88,12 @@ func (c *Campaign) Start(
 	go func() {
 		defer writer.Close()
 		encoder := json.NewEncoder(writer)
+		number := 0
 		for run := range runs {
+			if number++; !run.isUTF8() { // the encoder would replace the other bytes
+				writer.CloseWithError(fmt.Errorf("%w: line %d: it is not UTF-8", ErrInvalid, number))
+				return
+			}
 			if encoder.Encode(run) != nil { // the reader has given up
 				return
 			}

@@ -29,7 +29,11 @@ func (g *gateway) StartCampaign(
 ) (*api.StartCampaignResult, error) {
 	who := callerOf(ctx)
 	request.Defaults = cmp.Or(request.Defaults, &api.RunSpec{})
-	tenant, err := who.campaignOf(request.Defaults.Tenant, request.Name)
+	name, err := g.tenantOf(who, request.Defaults)
+	if err != nil {
+		return nil, err
+	}
+	tenant, err := who.campaignOf(name, request.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +86,7 @@ func (g *gateway) ControlCampaign(ctx context.Context, request *api.ControlCampa
 		ctx,
 		request.Tenant,
 		request.Name,
-		&pb.QueueCall{Call: &pb.QueueCall_Control{Control: request}},
+		&pb.QueueCall{ByTenant: !callerOf(ctx).operator, Call: &pb.QueueCall_Control{Control: request}},
 	)
 }
 

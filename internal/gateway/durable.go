@@ -145,12 +145,15 @@ func (g *gateway) checkQueueing(who *caller, tenant *api.Tenant, spec *api.RunSp
 			tenant.Name,
 		)
 	}
-	if tenant.Paused {
-		detail := "tenant " + tenant.Name + " is paused until the operator resumes it"
-		return refused{&api.Refusal{Quota: api.QuotaPaused, RetryAfterMs: 10_000, Detail: detail}}
+	return g.checkMayQueue(tenant)
+}
+
+func (g *gateway) checkMayQueue(tenant *api.Tenant) error {
+	if tenant.GetPaused() {
+		return refused{queue.TenantPaused(tenant.Name)}
 	}
 	for _, use := range g.link.Use() {
-		if use.Tenant == tenant.Name && tenant.MaxBytes > 0 && use.Bytes >= tenant.MaxBytes {
+		if use.Tenant == tenant.GetName() && tenant.MaxBytes > 0 && use.Bytes >= tenant.MaxBytes {
 			detail := "tenant " + tenant.Name + " has added as many bytes as it may"
 			return refused{&api.Refusal{Quota: "bytes", RetryAfterMs: 60_000, Detail: detail}}
 		}
@@ -308,7 +311,7 @@ func (g *gateway) cancelDurable(ctx context.Context, who *caller, fence *pb.Fenc
 	if err := g.checkFence(ctx, fence); err != nil {
 		return err
 	}
-	_, err = g.askScheduler(ctx, tenant, &pb.QueueCall{Call: &pb.QueueCall_CancelAll{CancelAll: &api.Empty{}}})
+	_, err = g.askScheduler(ctx, tenant, &pb.QueueCall{ByTenant: !who.operator, Call: &pb.QueueCall_CancelAll{CancelAll: &api.Empty{}}})
 	return err
 }
 
@@ -334,12 +337,21 @@ func (g *gateway) askSchedulers(ctx context.Context, tenant string, runs uint32)
 	return all
 }
 
+// lookUpQueued asks nobody once the gateway has read the queue, since it is told of additions.
+func (g *gateway) lookUpQueued(ctx context.Context, tenant, id string) (queue.Place, bool, error) {
+	if err := g.queue.Sync(ctx, 0); err != nil {
+		return queue.Place{}, false, fromQueue(err)
+	}
+	place, listed := g.queue.Lookup(tenant, id)
+	return place, listed, nil
+}
+
 // joinQueued answers a request whose id is in the durable queue, and otherwise returns nil and no error.
 func (e *execution) joinQueued(ctx context.Context) (*api.RunResult, error) {
 	g, id := e.gateway, e.Request.Spec.Id
-	place, listed := g.queue.Lookup(e.Request.Spec.Tenant, id)
+	place, listed, err := g.lookUpQueued(ctx, e.Request.Spec.Tenant, id)
 	if !listed || e.queued != nil {
-		return nil, nil
+		return nil, err
 	}
 	if _, _, owner, err := g.AnyRun(ctx, e.Request.Spec.Tenant, id); err != nil || owner != "" {
 		return nil, err
@@ -388,9 +400,9 @@ func (e *execution) queueInstead(ctx context.Context, failed error) (*api.RunRes
 
 // checkNotQueued keeps the id of a queued run from one that the gateway executes itself.
 func (g *gateway) checkNotQueued(ctx context.Context, id string) error {
-	place, listed := g.queue.Lookup("", id)
+	place, listed, err := g.lookUpQueued(ctx, "", id)
 	if !listed {
-		return nil
+		return err
 	}
 	live, err := g.findQueued(ctx, place, &pb.FindQueued{Run: id})
 	if live != nil {

@@ -192,8 +192,10 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 	if request.Restart {
 		return e.sendRestart(ctx, request)
 	}
-	if e.queued != nil && !e.queued.Allowed() {
-		return nil, refused{&api.Refusal{Quota: api.QuotaPaused, Detail: "its campaign is paused"}}
+	if e.queued != nil {
+		if request.Fence = e.queued.Allowed(); request.Fence == nil {
+			return nil, refused{&api.Refusal{Quota: api.QuotaPaused, Detail: "its campaign is paused"}}
+		}
 	}
 	if e.Resent && e.worker == nil {
 		if refusal := e.quotas.throttle.Readmit(time.Now()); refusal != nil {
@@ -221,7 +223,11 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 	}
 	e.worker = target
 	e.executing.Store(target.client)
-	executed, err := workerapi.Execute.Call(ctx, target.client, request)
+	sent := func() {}
+	if e.queued != nil {
+		sent = e.queued.Sent
+	}
+	executed, err := workerapi.Execute.CallInOrder(ctx, target.client, request, sent)
 	e.executing.Store(nil)
 	g.placer.release(time.Now(), target, tenant, executed.GetBehind())
 	if _, remote := errors.AsType[rpc.RemoteError](err); remote || errors.Is(err, rpc.ErrUnreachable) {

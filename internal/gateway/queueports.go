@@ -267,7 +267,17 @@ func (p queuePorts) End(ctx context.Context, spec *api.RunSpec, ending *api.Rece
 	return end.GetReceipt(), err
 }
 
-// Withdraw gives up on a silent worker, whose runs may then start.
+func (p queuePorts) Admit(tenant string) error {
+	return forQueue(p.g.checkMayQueue(p.g.currentRoster().tenants[tenant]))
+}
+
+func (p queuePorts) Pass(ctx context.Context, tenant string, fence *pb.Fence, closes bool) error {
+	call := &pb.Request_GetHead{GetHead: &pb.GetHead{ClosesFence: closes}}
+	_, err := p.g.ask(ctx, &pb.Request{Tenant: tenant, Fence: fence, Call: call})
+	return forQueue(err)
+}
+
+// Withdraw gives up on a silent worker, whose runs the leader refuses in their turn.
 func (p queuePorts) Withdraw(ctx context.Context, tenant string) {
 	_, _ = p.g.askQueues(ctx, listPatience, &pb.Queued{Tenant: tenant, Withdraw: true})
 }

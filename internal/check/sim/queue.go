@@ -71,6 +71,18 @@ func (p queuePorts) Tenant(name string) (*api.Tenant, bool) {
 func (queuePorts) Window() int                      { return 4 }
 func (queuePorts) Check(string, *api.RunSpec) error { return nil }
 
+func (queuePorts) Admit(string) error { return nil }
+
+func (p queuePorts) Pass(ctx context.Context, tenant string, fence *pb.Fence, closes bool) error {
+	request := getHead()
+	request.Tenant, request.Fence, request.GetGetHead().ClosesFence = tenant, fence, closes
+	response, err := p.Ask(ctx, request)
+	if err == nil && response.Status != pb.Response_OK {
+		return errors.New(response.Status.String())
+	}
+	return err
+}
+
 // Withdraw and Announce are hints, and here they are always lost.
 func (queuePorts) Withdraw(context.Context, string)      {}
 func (queuePorts) Announce(context.Context, queue.Place) {}
@@ -154,18 +166,22 @@ func (p queuePorts) Live(ctx context.Context, tenant string, ids []string) ([]st
 // A guardedSender asks the scheduler just before it gives a run to a worker.
 type guardedSender struct {
 	*gatewayNode
-	allowed func() bool
+	start queue.Start
 }
 
 func (g guardedSender) Send(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
-	if !request.Restart && !g.allowed() {
-		return &pb.Executed{Status: pb.Response_REFUSED, Refusal: &pb.Refusal{}}, nil
+	if !request.Restart {
+		request = request.CloneVT()
+		if request.Fence = g.start.Allowed(); request.Fence == nil {
+			return &pb.Executed{Status: pb.Response_REFUSED, Refusal: &pb.Refusal{}}, nil
+		}
+		g.start.Sent()
 	}
 	return g.gatewayNode.Send(ctx, request)
 }
 
 func (p queuePorts) Run(ctx context.Context, start queue.Start) (*api.Receipt, error) {
-	result, err := p.resolve(ctx, guardedSender{p.gatewayNode, start.Allowed}, start.Spec, start.Resent)
+	result, err := p.resolve(ctx, guardedSender{p.gatewayNode, start}, start.Spec, start.Resent)
 	if err == nil && result.Receipt == nil {
 		return nil, queue.Refused{Refusal: result.Refusal}
 	}

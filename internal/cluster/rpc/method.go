@@ -24,6 +24,11 @@ type Method[Request, Reply any] struct {
 // Call sends a request and waits for the reply. Ending ctx also ends the handler's context.
 // The request is encoded before Call waits, and is not used afterwards.
 func (m Method[Request, Reply]) Call(ctx context.Context, c *Client, request *Request) (*Reply, error) {
+	return m.CallInOrder(ctx, c, request, func() {})
+}
+
+// CallInOrder is Call, and calls sent once no later request on the connection can overtake this one.
+func (m Method[Request, Reply]) CallInOrder(ctx context.Context, c *Client, request *Request, sent func()) (*Reply, error) {
 	var reply *Reply
 	finished := make(chan error, 1)
 	s, call, err := c.begin(func(payload []byte, err error) {
@@ -49,6 +54,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, c *Client, request *Re
 		c.take(s, call)
 		return nil, err
 	}
+	sent()
 	var unheard cohort
 	if m.FailFast {
 		unheard = c.join(s)

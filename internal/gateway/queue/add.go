@@ -64,13 +64,22 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 	if err != nil {
 		return nil, failure(connect.CodeInvalidArgument, "%w", err)
 	}
+	t.mutex.Lock()
+	changesLimit := request.Parallel != nil && *request.Parallel != c.Parallel()
+	t.mutex.Unlock()
+	// Calls that only add runs may come in any order, so they leave the fence open.
+	if err := t.passCall(ctx, request.Name, request.FencePosition, created || changesLimit); err != nil {
+		return nil, err
+	}
+	releaseIDs, err := t.claim(ctx, len(plan.Lines), func(i int) string { return plan.Lines[i].ID })
+	if err != nil {
+		return nil, err
+	}
+	defer releaseIDs()
 	result := &api.StartCampaignResult{Added: uint32(len(plan.Lines))}
 	if result.AlreadyRun, err = t.checkIDs(plan.Lines); err != nil {
 		return nil, err
 	}
-	t.mutex.Lock()
-	changesLimit := request.Parallel != nil && *request.Parallel != c.Parallel()
-	t.mutex.Unlock()
 	if created || changesLimit || len(plan.Lines) > 0 {
 		if err := t.append(c, plan.Batches(request.Defaults, t.runtime.Now()), request.Parallel); err != nil {
 			return nil, err
@@ -151,13 +160,8 @@ func (t *scheduler) queuedIn(id string) (Place, bool) {
 func (t *scheduler) pending(name, id string) (*campaign, schedule.Run, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c := t.openCampaign(name); c != nil {
-		if run, found := c.Find(id); found {
-			return c, run, true
-		}
-	}
-	if schedule.FirstID(id) != id {
-		for _, c := range t.open {
+	for _, name := range append(t.campaignsWith(t.tenant, id), name) {
+		if c := t.openCampaign(name); c != nil {
 			if run, found := c.Find(id); found {
 				return c, run, true
 			}
@@ -280,7 +284,7 @@ func (t *scheduler) storeBatches(c *campaign, batches []schedule.Batch, runs int
 	if parallel != nil {
 		change.header.Status.Parallel = *parallel
 	}
-	return t.store(c, change, true, mutations)
+	return t.store(true, mutations, change)
 }
 
 // An addition is a single run that waits to be stored.
@@ -320,6 +324,14 @@ func (t *scheduler) addWaiting() {
 	t.additions = t.additions[count:]
 	t.mutex.Unlock()
 
+	release, err := t.claim(t.ctx, count, func(i int) string { return group[i].line.ID })
+	if err != nil {
+		for _, a := range group {
+			a.done, a.err = true, err
+		}
+		return
+	}
+	defer release()
 	var lines []schedule.Line
 	var stored []*addition
 	seen := map[string]bool{}
@@ -345,24 +357,29 @@ func (t *scheduler) addWaiting() {
 }
 
 func (t *scheduler) addSingles(lines []schedule.Line) error {
-	c := t.singlesCampaign()
+	c := t.singlesCampaign(lines)
 	defer t.dropUnlisted(c)
 	runs, _ := c.Len()
 	plan, err := schedule.NewPlan(lines, runs, c.Number)
-	if err != nil || len(plan.Lines) == 0 {
+	if err != nil {
 		return errors.Unwrap(err)
 	}
 	return t.append(c, plan.Batches(nil, t.runtime.Now()), nil)
 }
 
-// singlesCampaign returns the one that takes the next single runs. Their names sort in the order of their making.
-func (t *scheduler) singlesCampaign() *campaign {
+// singlesCampaign returns the one that takes some single runs. Their names sort in the order of their making.
+func (t *scheduler) singlesCampaign(lines []schedule.Line) *campaign {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var serial uint64
 	if named, _ := t.search(singlesPrefix + "\xff"); named > 0 {
 		last := t.open[named-1]
-		if runs, batches := last.Len(); runs < singlesRuns && batches < singlesBatches {
+		// A restored one has the ids of runs that had ended, which are free again.
+		has := func(line schedule.Line) bool {
+			_, known := last.Number(line.ID)
+			return known
+		}
+		if runs, batches := last.Len(); runs < singlesRuns && batches < singlesBatches && !slices.ContainsFunc(lines, has) {
 			return last
 		}
 		serial, _ = strconv.ParseUint(strings.TrimPrefix(last.Name(), singlesPrefix), 10, 64)

@@ -82,7 +82,6 @@ func (s *Service) noteEnded(ctx context.Context, tenant string, c *schedule.Camp
 		if err != nil {
 			return err
 		}
-		var started []string
 		for _, f := range found {
 			// Its predecessor may have ended just after it was asked about. The next scheduler works that out again.
 			derived := f.Receipt.GetReason() == api.ReasonPredecessorFailed
@@ -92,9 +91,12 @@ func (s *Service) noteEnded(ctx context.Context, tenant string, c *schedule.Camp
 				c.Ended(run, f.Receipt)
 			default:
 				c.NoteStarted(run)
-				started = append(started, f.ID)
 			}
 		}
+		started := slices.DeleteFunc(ids, func(id string) bool { // here, or in a cluster that this one was restored from
+			run, pending := c.Find(id)
+			return !pending || !run.Restored
+		})
 		if err := s.noteLandedByOthers(ctx, tenant, c, version, started); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package queue
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,14 +27,14 @@ func (t *scheduler) answer(ctx context.Context, call *pb.QueueCall) (reply *pb.Q
 	case *pb.QueueCall_Get:
 		status, err = t.get(ctx, kind.Get.Name, kind.Get.Wait, statusWait)
 	case *pb.QueueCall_Control:
-		status, err = t.control(ctx, kind.Control)
+		status, err = t.control(ctx, order{kind.Control.CloneVT(), call.ByTenant})
 	case *pb.QueueCall_Find:
 		reply.Runs, err = t.find(ctx, kind.Find)
 	case *pb.QueueCall_List:
 		reply.Campaigns = t.statuses()
 		reply.Runs, err = t.listRuns(int(kind.List.Runs))
 	case *pb.QueueCall_CancelAll:
-		err = t.cancelAll(ctx)
+		err = t.cancelAll(ctx, call.ByTenant)
 	default:
 		err = failure(connect.CodeUnavailable, "the gateway that schedules the queue is too old for this call")
 	}
@@ -95,136 +94,6 @@ func (t *scheduler) statuses() (list []*api.Campaign) {
 		}
 	}
 	return list
-}
-
-func (t *scheduler) control(ctx context.Context, request *api.ControlCampaignRequest) (*api.Campaign, error) {
-	status, err := t.controlOnce(ctx, request)
-	for errors.Is(err, schedule.ErrEnding) && t.runtime.Sleep(ctx, schedule.TickInterval) {
-		status, err = t.controlOnce(ctx, request)
-	}
-	switch {
-	case errors.Is(err, schedule.ErrEnding), errors.Is(err, schedule.ErrSuperseded):
-		return nil, failure(connect.CodeUnavailable, "%w", err)
-	case err != nil:
-		return nil, err
-	case request.Action == api.ControlCampaignRequest_ACTION_PAUSE:
-		t.cluster.Withdraw(ctx, t.tenant)
-	case request.Action == api.ControlCampaignRequest_ACTION_CANCEL && status.State != api.CampaignDone:
-		defer t.cluster.Withdraw(ctx, t.tenant) // they have their receipts, and would only take up a turn
-		if ended, err := t.get(ctx, request.Name, true, cancelWait); err == nil {
-			return ended, nil
-		}
-	}
-	return status, nil
-}
-
-func (t *scheduler) controlOnce(ctx context.Context, request *api.ControlCampaignRequest) (*api.Campaign, error) {
-	release, err := t.edit(ctx, request.Name)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	if request.Action == api.ControlCampaignRequest_ACTION_REMOVE {
-		return t.removeCampaign(ctx, request)
-	}
-	c, err := t.fetch(ctx, request.Name)
-	if err != nil {
-		return nil, err
-	} else if c == nil {
-		return nil, t.noSuchCampaign(request.Name)
-	}
-	defer t.dropUnlisted(c)
-	if err := t.apply(ctx, c, request); err != nil && !errors.Is(err, schedule.ErrRepeated) {
-		return nil, err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.status(c), nil
-}
-
-// apply changes a campaign in memory, and lets it act on that once it is stored. The caller has its editLock.
-func (t *scheduler) apply(ctx context.Context, c *campaign, request *api.ControlCampaignRequest) error {
-	_, index, err := t.cluster.Head(ctx)
-	if err != nil {
-		return err
-	}
-	t.mutex.Lock()
-	retry := request.Action == api.ControlCampaignRequest_ACTION_RETRY
-	if retry {
-		err = t.checkRoom(c, c.Failed(), 0)
-	}
-	if err == nil {
-		err = c.Control(request, index+1) // the write comes after index
-	}
-	if err != nil {
-		t.mutex.Unlock()
-		return err
-	}
-	c.frozen = true
-	change := t.changes(c)
-	t.mutex.Unlock()
-
-	if err := t.store(c, change, false, nil); err != nil {
-		t.stop() // what is in memory cannot be undone
-		return err
-	}
-	t.mutex.Lock()
-	c.frozen = false
-	if change.header.Status.State != api.CampaignDone {
-		if request.Action == api.ControlCampaignRequest_ACTION_CANCEL {
-			c.cancel()
-			c.ctx, c.cancel = context.WithCancel(t.ctx)
-		}
-		t.enlist(c)
-	}
-	t.dispatch()
-	t.mutex.Unlock()
-	if retry {
-		t.publish(c.place)
-	}
-	return nil
-}
-
-func (t *scheduler) removeCampaign(ctx context.Context, request *api.ControlCampaignRequest) (*api.Campaign, error) {
-	status, err := t.get(ctx, request.Name, false, 0)
-	if err != nil {
-		return nil, err
-	}
-	t.mutex.Lock()
-	c := t.openCampaign(request.Name)
-	ending := c != nil && c.Unended() > 0
-	t.mutex.Unlock()
-	switch {
-	case status.State != api.CampaignDone:
-		return nil, failure(connect.CodeInvalidArgument, "the campaign %q is not done: cancel it first", request.Name)
-	case ending:
-		return nil, schedule.ErrEnding
-	}
-	return status, t.erase(ctx, Place{t.tenant, request.Name})
-}
-
-// cancelAll cancels each open campaign, single runs included. It does not wait for those that are live.
-func (t *scheduler) cancelAll(ctx context.Context) error {
-	t.mutex.Lock()
-	open := slices.Clone(t.open)
-	t.mutex.Unlock()
-	for _, c := range open {
-		request := &api.ControlCampaignRequest{Name: c.place.Campaign, Action: api.ControlCampaignRequest_ACTION_CANCEL}
-		release, err := t.edit(ctx, request.Name)
-		if err != nil {
-			return err
-		}
-		t.mutex.Lock()
-		unended := t.openCampaign(request.Name) == c && c.Unended() > 0
-		t.mutex.Unlock()
-		if unended {
-			err = t.apply(ctx, c, request)
-		}
-		if release(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // find returns a run unless it has ended. One that is to get its receipt without starting gets it now.

@@ -22,7 +22,7 @@ type Directory struct {
 	seed    maphash.Seed
 
 	syncing lock          // guards this group, and is held to change the rest
-	synced  atomic.Uint64 // the version that it has
+	synced  atomic.Uint64 // the first version that it lacks
 	token   string        // the root's, then
 	serial  uint32        // of the last listing
 	byPlace map[Place]*listing
@@ -73,6 +73,20 @@ func (d *Directory) Lookup(tenant, id string) (Place, bool) {
 	return foreign.Place, true
 }
 
+// campaignsWith names all of a tenant's that Lookup could return.
+func (d *Directory) campaignsWith(tenant, id string) (names []string) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, name := range slices.Compact([]string{id, schedule.FirstID(id)}) {
+		for l := range d.listingsWith(maphash.String(d.seed, name)) {
+			if l.Tenant == tenant {
+				names = append(names, l.Campaign)
+			}
+		}
+	}
+	return names
+}
+
 // listingsWith yields those that have a hash, newest first. The caller holds the mutex.
 func (d *Directory) listingsWith(hash uint64) iter.Seq[*listing] {
 	return func(yield func(*listing) bool) {
@@ -101,14 +115,14 @@ func (d *Directory) Tenants() (tenants []string) {
 
 // Sync brings the directory up to a version. If no queue has changed, that takes one read.
 func (d *Directory) Sync(ctx context.Context, version uint64) error {
-	if d.synced.Load() >= version {
+	if d.synced.Load() > version {
 		return nil
 	}
 	if err := d.syncing.acquire(ctx); err != nil {
 		return err
 	}
 	defer d.syncing.release()
-	if d.synced.Load() >= version {
+	if d.synced.Load() > version {
 		return nil
 	}
 	head, _, err := d.storage.Head(ctx) // which serves those who wait their turn too
@@ -125,7 +139,7 @@ func (d *Directory) Sync(ctx context.Context, version uint64) error {
 		}
 		d.token = token
 	}
-	d.synced.Store(head)
+	d.synced.Store(head + 1)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	endsAtOnce = 128
 	// After a refusal, nothing is sent for as long as it asks, up to longestHold. Its text is shown for noteLasts.
 	longestHold, noteLasts = time.Second, 3 * time.Second
+	// orderWait is how long a run waits for the one before it to be sent, whose shard or worker may be silent.
+	orderWait = time.Second
 )
 
 // A dispatcher is the part of a scheduler that counts runs under way.
@@ -41,6 +45,8 @@ type flight struct {
 	campaign *campaign
 	run      schedule.Run
 	accepted bool
+	// sent is closed once the run is on its way to a worker, or has met a delay. ahead is that of the flight before.
+	ahead, sent chan struct{}
 }
 
 func (t *scheduler) window(c *campaign) *schedule.Window {
@@ -88,7 +94,7 @@ func (t *scheduler) dispatch() {
 }
 
 func (t *scheduler) startOne(c *campaign) bool {
-	if c.frozen {
+	if c.frozen || c.halts > 0 {
 		return false
 	}
 	run, found := c.NextStart()
@@ -99,7 +105,9 @@ func (t *scheduler) startOne(c *campaign) bool {
 }
 
 func (t *scheduler) launch(f *flight) {
+	f.sent = make(chan struct{})
 	if t.flights++; !f.accepted {
+		f.ahead, f.campaign.lastSent = f.campaign.lastSent, f.sent
 		t.waiting[f] = struct{}{}
 		t.window(f.campaign).Sent()
 	}
@@ -111,6 +119,10 @@ func (t *scheduler) launch(f *flight) {
 		t.flights--
 		t.stopWaiting(f, receipt != nil)
 		t.settle(f.campaign, f.run, receipt)
+		if refusal.GetQuota() == api.QuotaPaused { // the next tick sends all that were withdrawn, in order
+			t.held = true
+			t.lastCheck.outdated.Store(true)
+		}
 		if refusal != nil && refusal.RetryAfterMs > 0 {
 			t.held, t.refusal, t.refusedAt = true, refusal, t.runtime.Now()
 			t.heldUntil = t.refusedAt.Add(min(time.Duration(refusal.RetryAfterMs)*time.Millisecond, longestHold))
@@ -129,13 +141,19 @@ func (t *scheduler) stopWaiting(f *flight, accepted bool) {
 // carry takes a run to its receipt or a refusal. It returns neither if the scheduler stops.
 func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Receipt, *api.Refusal) {
 	c := f.campaign
-	allowed := func() bool {
-		if !t.awaitRecentCheck(ctx) {
-			return false
+	sent := sync.OnceFunc(func() { close(f.sent) })
+	defer sent()
+	allowed := func() *pb.Fence {
+		fence := t.awaitRecentCheck(ctx) // first, so that any pause which MayStart misses closes it
+		if f.ahead != nil {
+			t.runtime.ReceiveWithin(ctx, f.ahead, orderWait)
 		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		return c.MayStart(f.run)
+		if !c.MayStart(f.run) {
+			return nil
+		}
+		return fence
 	}
 	for ; t.ctx.Err() == nil; resent = true {
 		if ending := t.endingOf(c, f.run); ending != nil {
@@ -146,9 +164,10 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 		if err == nil {
 			receipt, err = t.cluster.Run(ctx, Start{
 				Spec: spec, Background: !isSingles(c.place.Campaign), Resent: resent, Restored: f.run.Restored,
-				Allowed: allowed,
+				Allowed: allowed, Sent: sent,
 			})
 		}
+		sent()
 		refused, isRefusal := errors.AsType[Refused](err)
 		switch code := connect.CodeOf(err); {
 		case err == nil:

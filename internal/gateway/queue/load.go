@@ -27,6 +27,9 @@ func (t *scheduler) load() ([]*scan, error) {
 	if err := t.writer.takeOver(t.ctx, head); err != nil {
 		return nil, err
 	}
+	if err := t.Sync(t.ctx, head); err != nil { // ids are checked against the directory
+		return nil, err
+	}
 	headers, err := listHeaders(t.ctx, t.cluster, t.tenant, head, openPrefix+t.tenant+"/")
 	if err != nil {
 		return nil, err
@@ -104,7 +107,7 @@ func (t *scheduler) step(s *scan) (bool, error) {
 
 func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campaign, error) {
 	c := t.newCampaign(header)
-	if err := readRuns(ctx, t.cluster, header, c.Campaign); err != nil {
+	if err := readRuns(ctx, ownStorage{t.cluster, t}, header, c.Campaign); err != nil {
 		c.cancel()
 		return nil, err
 	}

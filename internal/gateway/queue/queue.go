@@ -42,7 +42,11 @@ type Cluster interface {
 	// End gives a run its receipt without starting it. If it is live, End kills it, or waits unless the outcome is
 	// killed.
 	End(ctx context.Context, spec *api.RunSpec, ending *api.Receipt) (*api.Receipt, error)
-	// Withdraw has the workers refuse those runs of a tenant's campaigns that wait there.
+	// Admit returns a Refused if a tenant may queue nothing more for now.
+	Admit(tenant string) error
+	// Pass fails unless the leader finds a fence open. It may close it in the same step.
+	Pass(ctx context.Context, tenant string, fence *pb.Fence, closes bool) error
+	// Withdraw asks the workers to refuse those runs of a tenant's campaigns that wait there. It only frees their places.
 	Withdraw(ctx context.Context, tenant string)
 	// Announce has the other gateways call Announced, and waits a short while for them.
 	Announce(ctx context.Context, place Place)
@@ -63,8 +67,10 @@ type Start struct {
 	Background, Resent bool
 	// Restored is as in schedule.Run.
 	Restored bool
-	// Allowed is asked just before a worker is given the run. If it says no, the run is refused.
-	Allowed func() bool
+	// Allowed is asked just before a worker is given the run. It returns the fence to send along, or nil to refuse the run.
+	Allowed func() *pb.Fence
+	// Sent is called once the run is on its way to a worker, ahead of whatever is sent later.
+	Sent func()
 }
 
 // Refused says that nothing was accepted.
@@ -189,7 +195,7 @@ func (s *Service) Call(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply,
 		return nil, errMoved
 	}
 	if call.GetAdd() == nil { // the write of a single run is its own check
-		if err := t.checkCurrent(ctx); err != nil {
+		if _, err := t.checkCurrent(ctx); err != nil {
 			return nil, errors.Join(errMoved, err)
 		}
 	}

@@ -21,6 +21,11 @@ const (
 
 // write stores mutations. After any error but a refusal, the scheduler has stopped.
 func (t *scheduler) write(charged bool, mutations []*pb.Mutation) error {
+	if charged { // a large file takes many commits
+		if err := t.checkNotPaused(); err != nil {
+			return err
+		}
+	}
 	err := t.writer.write(t.ctx, charged, mutations)
 	if _, refused := errors.AsType[Refused](err); err != nil && !refused {
 		t.stop()
@@ -36,12 +41,15 @@ func (t *scheduler) publish(place Place) {
 		defer close(announced)
 		t.cluster.Announce(t.ctx, place)
 	})
-	_ = t.SyncOne(t.ctx, place) // whoever needs more than a hint calls Sync
+	if t.SyncOne(t.ctx, place) != nil {
+		t.stop() // it could give the ids to another campaign
+	}
 	t.runtime.Receive(t.ctx, announced)
 }
 
 // A change is a campaign's state, on its way to the stores.
 type change struct {
+	campaign *campaign
 	header   *pb.CampaignHeader
 	outcomes map[int]*pb.QueueOutcomes
 }
@@ -50,7 +58,7 @@ type change struct {
 func (t *scheduler) changes(c *campaign) change {
 	c.Sample(t.runtime.Now())
 	header, outcomes := c.Changes()
-	return change{header, outcomes}
+	return change{c, header, outcomes}
 }
 
 func putOutcomes(place Place, outcomes map[int]*pb.QueueOutcomes) (mutations []*pb.Mutation) {
@@ -60,31 +68,42 @@ func putOutcomes(place Place, outcomes map[int]*pb.QueueOutcomes) (mutations []*
 	return mutations
 }
 
-// store writes a change, with any other mutations. A campaign whose runs have all ended is then no longer open.
-func (t *scheduler) store(c *campaign, change change, adds bool, mutations []*pb.Mutation) error {
-	mutations = append(mutations, putOutcomes(c.place, change.outcomes)...)
-	done := change.header.Status.State == api.CampaignDone && !isSingles(c.place.Campaign) // those are erased instead
-	if done {
-		mutations = append(mutations, put(c.place.doneKey(), change.header), remove(c.place.openKey()))
-	} else {
-		mutations = append(mutations, put(c.place.openKey(), change.header))
+// closes reports whether the campaign is no longer open afterwards. Those of single runs are erased instead.
+func (c change) closes() bool {
+	return c.header.Status.State == api.CampaignDone && !isSingles(c.campaign.place.Campaign)
+}
+
+// store writes changes, with any other mutations.
+func (t *scheduler) store(adds bool, mutations []*pb.Mutation, changes ...change) error {
+	changesIDs := adds
+	for _, change := range changes {
+		place, done := change.campaign.place, change.closes()
+		mutations = append(mutations, putOutcomes(place, change.outcomes)...)
+		if done {
+			mutations = append(mutations, put(place.doneKey(), change.header), remove(place.openKey()))
+		} else {
+			mutations = append(mutations, put(place.openKey(), change.header))
+		}
+		t.mutex.Lock()
+		reopens := !done && t.openCampaign(place.Campaign) == nil && !isSingles(place.Campaign)
+		t.mutex.Unlock()
+		if reopens {
+			mutations = append(mutations, remove(place.doneKey()))
+		}
+		changesIDs = changesIDs || reopens || done
 	}
-	t.mutex.Lock()
-	reopens := !done && t.openCampaign(c.Name()) == nil && !isSingles(c.Name())
-	t.mutex.Unlock()
-	if reopens {
-		mutations = append(mutations, remove(c.place.doneKey()))
-	}
-	if adds || reopens || done {
+	if changesIDs {
 		mutations = append(mutations, t.changeRoot())
 	}
 	err := t.write(adds, mutations)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err != nil {
-		c.Unsave(change.outcomes)
-	} else if done {
-		t.delist(c)
+	for _, change := range changes {
+		if err != nil {
+			change.campaign.Unsave(change.outcomes)
+		} else if change.closes() {
+			t.delist(change.campaign)
+		}
 	}
 	return err
 }
@@ -133,6 +152,9 @@ func (t *scheduler) keepSaving() {
 		case tasks.Cancelled:
 			return
 		}
+		if t.checkNotPaused() != nil { // it makes no version, and the receipts say all that a save would
+			continue
+		}
 		t.mutex.Lock()
 		due := slices.DeleteFunc(slices.Clone(t.open), func(c *campaign) bool {
 			return c.Unended() > 0 && (!all || !c.Unsaved())
@@ -163,6 +185,6 @@ func (t *scheduler) save(c *campaign) {
 	default:
 		change := t.changes(c)
 		t.mutex.Unlock()
-		_ = t.store(c, change, false, nil)
+		_ = t.store(false, nil, change)
 	}
 }

@@ -24,6 +24,7 @@ type scheduler struct {
 	writer    *writer
 	loaded    chan struct{}
 	lastCheck lastCheck
+	claims    claims
 	// ownLarge keeps the tenant to one of the gateway's large jobs.
 	ownLarge lock
 	// Each of these asks a loop to do its work soon.
@@ -46,6 +47,10 @@ type campaign struct {
 	place Place
 	// frozen is set while it is ahead of what is stored, and so may hand out nothing.
 	frozen bool
+	// halts counts the calls during which it starts nothing.
+	halts int
+	// lastSent is that of the newest flight.
+	lastSent chan struct{}
 	// ctx ends when it is cancelled, and is then replaced.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -99,7 +104,7 @@ func (t *scheduler) serve() {
 		return
 	}
 	for t.runtime.Receive(t.ctx, t.verifyWanted) {
-		_ = t.checkCurrent(t.ctx) // it stops the scheduler if it must
+		_, _ = t.checkCurrent(t.ctx) // it stops the scheduler if it must
 	}
 }
 
@@ -260,7 +265,7 @@ func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
 
 func (t *scheduler) readSpecs(place Place, key specsKey, read *specsRead) {
 	const overhead = 1 << 10
-	entries, err := getNewest(t.ctx, t.cluster, t.tenant, place.batchKey(key.batch, specsPart))
+	entries, err := getNewest(t.ctx, ownStorage{t.cluster, t}, t.tenant, place.batchKey(key.batch, specsPart))
 	if err == nil {
 		err = decode(entries[0], &read.specs)
 	}

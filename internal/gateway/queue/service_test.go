@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,33 +24,69 @@ import (
 // The agent `false` fails, and any other lasts until release is closed.
 type fakeCluster struct {
 	release chan struct{}
+	// If there is a turn, runs wait at their worker until it is closed.
+	turn chan struct{}
 
-	committing lock
-	mutex      sync.Mutex
-	version    uint64
-	values     map[string][]byte
-	receipts   map[string]*api.Receipt
+	paused         atomic.Bool
+	committing     lock
+	mutex          sync.Mutex
+	version, index uint64
+	closed         map[string]uint64 // by subject
+	sent           []string
+	values         map[string][]byte
+	receipts       map[string]*api.Receipt
 }
 
 func newFakeCluster() *fakeCluster {
 	return &fakeCluster{
 		release: make(chan struct{}), committing: newLock(tasks.Runtime{}, 1),
-		values: map[string][]byte{}, receipts: map[string]*api.Receipt{},
+		values: map[string][]byte{}, receipts: map[string]*api.Receipt{}, index: 1, closed: map[string]uint64{},
 	}
 }
 
-func (f *fakeCluster) Tenant(name string) (*api.Tenant, bool) { return &api.Tenant{Name: name}, true }
-func (f *fakeCluster) Window() int                            { return 8 }
-func (f *fakeCluster) Check(string, *api.RunSpec) error       { return nil }
-func (f *fakeCluster) Withdraw(context.Context, string)       {}
-func (f *fakeCluster) Announce(context.Context, Place)        {}
+func (f *fakeCluster) Tenant(name string) (*api.Tenant, bool) {
+	return &api.Tenant{Name: name, Paused: f.paused.Load()}, true
+}
+func (f *fakeCluster) Window() int                      { return 8 }
+func (f *fakeCluster) Check(string, *api.RunSpec) error { return nil }
+func (f *fakeCluster) Withdraw(context.Context, string) {}
+func (f *fakeCluster) Announce(context.Context, Place)  {}
+
+func (f *fakeCluster) Admit(string) error { return nil }
+
+func (f *fakeCluster) Pass(_ context.Context, _ string, fence *pb.Fence, closes bool) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.closed[fence.Subject] >= fence.Position {
+		return failure(connect.CodeUnavailable, "another call came in between")
+	}
+	if closes {
+		f.closed[fence.Subject] = f.index
+		f.index++
+	}
+	return nil
+}
+
+func (f *fakeCluster) accept(ctx context.Context, start Start) bool {
+	fence := start.Allowed()
+	if fence == nil {
+		return false
+	}
+	f.mutex.Lock()
+	f.sent = append(f.sent, start.Spec.Id)
+	f.mutex.Unlock()
+	if start.Sent(); f.turn != nil {
+		<-f.turn
+	}
+	return f.Pass(ctx, "", fence, false) == nil
+}
 
 func (f *fakeCluster) Live(context.Context, string, []string) ([]string, error) { return nil, nil }
 
 func (f *fakeCluster) Head(context.Context) (uint64, uint64, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.version, f.version, nil
+	return f.version, f.index, nil
 }
 
 func (f *fakeCluster) Get(_ context.Context, _ string, _ uint64, names ...string) (entries []*pb.Entry, _ error) {
@@ -108,8 +145,8 @@ func (f *fakeCluster) receipt(id string) *api.Receipt {
 }
 
 func (f *fakeCluster) Run(ctx context.Context, start Start) (*api.Receipt, error) {
-	if !start.Allowed() {
-		return nil, Refused{&api.Refusal{}}
+	if !f.accept(ctx, start) {
+		return nil, Refused{&api.Refusal{Quota: api.QuotaPaused}}
 	}
 	if start.Spec.Command[0] == "false" {
 		return f.End(ctx, start.Spec, &api.Receipt{Outcome: api.Aborted})

@@ -185,16 +185,9 @@ func (w *writer) readToken(ctx context.Context, version uint64) (string, error) 
 	return string(entries[0].Content), nil
 }
 
-// check returns errSuperseded if another writer had written before the call. It does not wait for a write.
-func (w *writer) check(ctx context.Context) error {
-	entries, err := getNewest(ctx, w.storage, w.tenant, tokenPrefix+w.tenant)
-	if err != nil {
-		return err
-	}
-	if token := string(entries[0].Content); token != w.inherited && !strings.HasPrefix(token, w.id) {
-		return errSuperseded
-	}
-	return nil
+// knows reports whether a token is its own, or the one that it found. It does not wait for a write.
+func (w *writer) knows(token string) bool {
+	return token == w.inherited || strings.HasPrefix(token, w.id)
 }
 
 // write lands mutations once. After a Refused they have not landed, and after any other error the writer is spent.

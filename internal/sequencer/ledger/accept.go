@@ -131,6 +131,8 @@ func (rm *runManager) admit(t *tenant, accept *pb.Accept) *pb.Response {
 	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
 	case owned && t.Paused && !killed:
 		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
+	case !accept.Killed && accept.Fence != nil && rm.state.isClosed(accept.Fence):
+		return refuse(t, api.QuotaPaused, 0, "a campaign was paused")
 	case owned && t.live-t.bookkeeping-t.operators >= liveRuns && !killed:
 		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
 	case owned && t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && (!accept.Bookkeeping || accept.NeedsBytes):

@@ -27,15 +27,27 @@ func (s *State) decision(fence *pb.Fence) *pb.Fenced {
 	return decided
 }
 
+// isClosed looks only at the decisions since the fence's position.
+func (s *State) isClosed(fence *pb.Fence) bool {
+	subject := xxhash.Sum64String(fence.Subject)
+	for _, f := range slices.Backward(s.fenced) {
+		if f.Index < fence.Position {
+			return false
+		} else if f.Subject == subject {
+			return true
+		}
+	}
+	return len(s.fenced) == rememberedFences
+}
+
 // passFence returns nil if a fence is open, and otherwise the answer to its call.
 func (s *State) passFence(fence *pb.Fence) *pb.Response {
 	decided := s.decision(fence)
 	repeats := func(f *pb.Fenced) bool { return f.Subject == decided.Subject && f.Id == decided.Id }
-	supersedes := func(f *pb.Fenced) bool { return f.Subject == decided.Subject && f.Index >= fence.Position }
 	switch {
 	case decided.Id != 0 && slices.ContainsFunc(s.fenced, repeats):
 		return &pb.Response{Config: s.config}
-	case slices.ContainsFunc(s.fenced, supersedes) || len(s.fenced) == rememberedFences && s.fenced[0].Index >= fence.Position:
+	case s.isClosed(fence):
 		return &pb.Response{Status: pb.Response_SUPERSEDED}
 	}
 	return nil
@@ -46,6 +58,8 @@ func (l *Leader) decideFenced(request *pb.Request) *pb.Response {
 	switch {
 	case response != nil:
 		return response
+	case request.GetGetHead().GetClosesFence():
+		response = &pb.Response{}
 	case request.GetGetHead() != nil:
 		return &pb.Response{}
 	case request.GetKill() != nil:

@@ -27,11 +27,11 @@ const (
 	outcomeBits = 3
 )
 
-func outcomeOf(receipt *api.Receipt) outcome {
+func outcomeOf(receipt *api.Receipt, mustCommit bool) outcome {
 	switch {
 	case receipt.Outcome == api.Committed:
 		return committed
-	case receipt.DryRunSucceeded():
+	case receipt.DryRunSucceeded() && !mustCommit:
 		return dryRun
 	case receipt.Outcome == api.Aborted:
 		return aborted
@@ -82,9 +82,10 @@ type Campaign struct {
 }
 
 type batch struct {
-	first   int32
-	unixNs  int64
-	unsaved bool // its outcomes have changed
+	first      int32
+	unixNs     int64
+	mustCommit bool
+	unsaved    bool // its outcomes have changed
 }
 
 // New returns a campaign with none of its runs. Append each batch that the header counts, then call Link.
@@ -100,7 +101,7 @@ func (c *Campaign) Name() string { return c.header.Status.Name }
 
 // Append adds a batch, with its stored outcomes if it has any.
 func (c *Campaign) Append(index *pb.QueueIndex, outcomes *pb.QueueOutcomes) {
-	c.batches = append(c.batches, batch{first: int32(len(c.entries)), unixNs: index.UnixNs})
+	c.batches = append(c.batches, batch{first: int32(len(c.entries)), unixNs: index.UnixNs, mustCommit: index.MustCommit})
 	after := index.After
 	c.links += len(after)
 	for i, id := range index.Ids {
@@ -160,17 +161,33 @@ func (c *Campaign) isCancelled(number int32) bool { return uint32(number) < c.he
 // retrySuffix and a count follow the id of a run's first try, in those of the others.
 const retrySuffix = ".retry"
 
-// FirstID returns the id of a run's first try, given that of any.
-func FirstID(id string) string {
+// splitID returns the id of a run's first try, given that of any, and the count that follows it.
+func splitID(id string) (first string, retries uint32) {
 	at := strings.LastIndex(id, retrySuffix)
 	if at < 0 {
-		return id
+		return id, 0
 	}
-	if _, err := strconv.ParseUint(id[at+len(retrySuffix):], 10, 32); err != nil {
-		return id
+	count, err := strconv.ParseUint(id[at+len(retrySuffix):], 10, 32)
+	if err != nil {
+		return id, 0
 	}
-	return id[:at]
+	return id[:at], uint32(count)
 }
+
+// FirstID returns the id of a run's first try, given that of any.
+func FirstID(id string) string {
+	first, _ := splitID(id)
+	return first
+}
+
+// NextTry returns the id of the try after one, and the count in it.
+func NextTry(id string) (string, uint32) {
+	first, retries := splitID(id)
+	return first + retrySuffix + strconv.Itoa(int(retries+1)), retries + 1
+}
+
+// FirstID returns the id of the first try of the run with a number.
+func (c *Campaign) FirstID(number int) string { return c.entries[number].id }
 
 func (c *Campaign) run(number int32) Run {
 	at := sort.Search(len(c.batches), func(i int) bool { return c.batches[i].first > number }) - 1
@@ -292,7 +309,7 @@ func (c *Campaign) Ended(run Run, receipt *api.Receipt) {
 		return
 	}
 	e := &c.entries[run.Number]
-	e.outcome, e.taken, c.batches[run.Batch].unsaved = outcomeOf(receipt), false, true
+	e.outcome, e.taken, c.batches[run.Batch].unsaved = outcomeOf(receipt, c.batches[run.Batch].mustCommit), false, true
 	delete(c.started, run.Number)
 	c.counts[unended]--
 	c.counts[e.outcome]++

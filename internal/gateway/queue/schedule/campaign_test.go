@@ -144,7 +144,11 @@ func (t *trial) finish(failing bool) bool {
 }
 
 func (t *trial) control(action api.ControlCampaignRequest_Action) {
-	if err := t.campaign.Control(&api.ControlCampaignRequest{Action: action}, 0); errors.Is(err, ErrEnding) {
+	tries := Tries{}
+	for number, e := range t.campaign.entries {
+		tries[int32(number)] = e.retries + 1
+	}
+	if err := t.campaign.Control(&api.ControlCampaignRequest{Action: action}, tries); errors.Is(err, ErrEnding) {
 		return
 	}
 	t.save()
@@ -244,13 +248,17 @@ func runTrial(test *testing.T, seed uint64) {
 	}
 }
 
-func TestALateOrRepeatedControlChangesNothing(t *testing.T) {
+func TestARepeatedControlChangesNothing(t *testing.T) {
 	c := New(&pb.CampaignHeader{Status: &api.Campaign{}})
 	pause := &api.ControlCampaignRequest{Action: api.ControlCampaignRequest_ACTION_PAUSE, FenceId: "p", FencePosition: 5}
 	resume := &api.ControlCampaignRequest{Action: api.ControlCampaignRequest_ACTION_RESUME, FenceId: "r", FencePosition: 7}
-	got := []error{c.Control(pause, 6), c.Control(pause, 7), c.Control(resume, 8), c.Control(pause, 9)}
-	if !slices.Equal(got, []error{nil, ErrRepeated, nil, ErrSuperseded}) || c.header.Paused {
-		t.Fatalf("got %v, and paused is %v", got, c.header.Paused)
+	for _, request := range []*api.ControlCampaignRequest{pause, resume} {
+		if !c.IsChangedBy(request) || c.Control(request, nil) != nil || c.IsChangedBy(request) {
+			t.Fatalf("%v did not take effect once", request)
+		}
+	}
+	if c.header.Paused {
+		t.Fatal("it is still paused")
 	}
 }
 

@@ -8,24 +8,32 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-var (
-	// ErrRepeated means that the request has taken effect already.
-	ErrRepeated = errors.New("it has been done")
-	// ErrSuperseded means that the request may be a late copy, since another came after its fence.
-	ErrSuperseded = errors.New("another call about the campaign came in between")
-	// ErrEnding means that the request must wait for runs that will never start to get their receipts.
-	ErrEnding = errors.New("runs that were cancelled, or whose predecessors failed, are still getting their receipts")
-)
+// ErrEnding means that the request must wait for runs that will never start to get their receipts.
+var ErrEnding = errors.New("runs that were cancelled, or whose predecessors failed, are still getting their receipts")
 
-// Control pauses, resumes, cancels or retries. position is a log index after the request's fence.
-// Store the Changes before anything more is handed out.
-func (c *Campaign) Control(request *api.ControlCampaignRequest, position uint64) error {
+// Tries has, by a failed run's number, the count in the id of its next try.
+type Tries map[int32]uint32
+
+// An UnnamedError lists the failed runs that the Tries of a retry lack.
+type UnnamedError []Run
+
+func (UnnamedError) Error() string { return "some failed runs have no id for their next try" }
+
+// IsChangedBy reports whether Control has anything to do.
+func (c *Campaign) IsChangedBy(request *api.ControlCampaignRequest) bool {
 	switch {
 	case request.FenceId != "" && request.FenceId == c.header.ControlId:
-		return ErrRepeated
-	case request.FencePosition != 0 && request.FencePosition < c.header.ControlIndex:
-		return ErrSuperseded
+		return false
+	case request.Action == api.ControlCampaignRequest_ACTION_CANCEL:
+		return c.counts[unended] > c.cancelled
+	case request.Action == api.ControlCampaignRequest_ACTION_RETRY:
+		return c.Failed() > 0 || c.cancelled > 0
 	}
+	return c.header.Paused != (request.Action == api.ControlCampaignRequest_ACTION_PAUSE)
+}
+
+// Control pauses, resumes, cancels or retries. Store the Changes before anything more is handed out.
+func (c *Campaign) Control(request *api.ControlCampaignRequest, tries Tries) error {
 	switch request.Action {
 	case api.ControlCampaignRequest_ACTION_PAUSE:
 		c.header.Paused = true
@@ -39,20 +47,29 @@ func (c *Campaign) Control(request *api.ControlCampaignRequest, position uint64)
 			slices.ContainsFunc(c.entries, func(e entry) bool { return e.doomed && e.outcome == unended }) {
 			return ErrEnding
 		}
-		c.retry()
+		var unnamed UnnamedError
+		for number := range int32(len(c.entries)) {
+			if e := c.entries[number]; e.outcome.failed() && tries[number] <= e.retries {
+				unnamed = append(unnamed, c.run(number))
+			}
+		}
+		if len(unnamed) > 0 {
+			return unnamed
+		}
+		c.retry(tries)
 	}
-	c.header.ControlId, c.header.ControlIndex = request.FenceId, position
+	c.header.ControlId = request.FenceId
 	return nil
 }
 
-func (c *Campaign) retry() {
+func (c *Campaign) retry(tries Tries) {
 	for at := range c.batches {
 		entries := c.entriesOf(at)
 		for i := range entries {
 			if e := &entries[i]; e.outcome.failed() {
 				c.counts[e.outcome]--
 				c.counts[unended]++
-				e.outcome, e.retries, c.batches[at].unsaved = unended, e.retries+1, true
+				e.outcome, e.retries, c.batches[at].unsaved = unended, tries[c.batches[at].first+int32(i)], true
 			}
 		}
 	}

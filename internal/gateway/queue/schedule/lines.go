@@ -14,6 +14,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -107,6 +110,12 @@ func hashLine(salt string, line Line) string {
 func decodeLine(text []byte) (fields lineFields, err error) {
 	if !utf8.Valid(text) {
 		return fields, errors.New("it is not UTF-8")
+	}
+	// encoding/json would replace half of a surrogate pair, let the last of two keys win, and show a byte as a character.
+	var names struct{ ID, Command, Env, Message, After, InlineScript jsontext.Value }
+	strict := jsonv2.UnmarshalDecode(jsontext.NewDecoder(bytes.NewBuffer(text)), &names, jsonv2.MatchCaseInsensitiveNames(true))
+	if malformed, ok := errors.AsType[*jsontext.SyntacticError](strict); ok {
+		return fields, fmt.Errorf("it is not one JSON object: %s", strings.TrimPrefix(malformed.Error(), "jsontext: "))
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()

@@ -24,6 +24,10 @@ func TestAWrongLineIsNamed(t *testing.T) {
 	for line, want := range map[string]string{
 		`{"command": ["true"]`:                                      "not one JSON object",
 		`{"command": ["true"]} {}`:                                  "more after",
+		`{"command": ["caf\udce9"]}`:                                "surrogate",
+		`{"command": ["true"], "after": ["a"], "After": []}`:        "duplicate",
+		`{"command": ["true"], "env": {"A": "1", "A": "2"}}`:        "duplicate",
+		`{“command”: ["true"]}`:                                     "“",
 		`["true"]`:                                                  "must be an object",
 		`null`:                                                      `no "command"`,
 		`{"command": "true"}`:                                       `"command" must be a list of strings`,

@@ -119,7 +119,8 @@ func (p *Plan) Batches(defaults *api.RunSpec, now time.Time) (batches []Batch) {
 	size := 0
 	for i, line := range p.Lines {
 		if i == 0 || len(last.Index.Ids) == batchRuns || size >= batchBytes {
-			last, size = Batch{&pb.QueueIndex{UnixNs: now.UnixNano()}, &pb.QueueSpecs{Defaults: defaults}}, 0
+			index := &pb.QueueIndex{UnixNs: now.UnixNano(), MustCommit: defaults != nil && !defaults.DryRun}
+			last, size = Batch{index, &pb.QueueSpecs{Defaults: defaults}}, 0
 			batches = append(batches, last)
 		}
 		last.Index.Ids = append(last.Index.Ids, line.ID)
@@ -135,6 +136,9 @@ func (p *Plan) Batches(defaults *api.RunSpec, now time.Time) (batches []Batch) {
 
 // Spec returns what a run asks for. It is the same each time, as a restart needs.
 func Spec(specs *pb.QueueSpecs, run Run) (*api.RunSpec, error) {
+	if run.Offset >= len(specs.Runs) {
+		return nil, fmt.Errorf("the campaign of run %s has been removed", run.ID)
+	}
 	spec := specs.Defaults.CloneVT()
 	if spec == nil {
 		spec = &api.RunSpec{}
