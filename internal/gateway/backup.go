@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
@@ -184,13 +185,18 @@ func receiveSnapshot(stream *connect.ClientStream[api.SnapshotPart]) (*api.Snaps
 	return nil, cmp.Or(stream.Err(), invalid("the snapshot has no last part"))
 }
 
-// storeSnapshot does as a worker does, unless the snapshot is stored already. A try that is cut short uses up the id.
+// storeSnapshot does as a worker does, unless the snapshot is stored already. A later try takes over one that was cut short.
 func (g *gateway) storeSnapshot(ctx context.Context, tenant, id string, version uint64, data []byte) error {
 	end, absentAt, err := g.StoredEnd(tenant, id, callerOf(ctx).position.Index)
 	if err != nil || end != nil {
 		return cmp.Or(err, checkSnapshotKept(end.GetReceipt()))
 	}
 	call := &pb.Accept{Run: id, Summary: summary.Snapshot, AbsentAtIndex: absentAt, DryRun: true}
+	call.Try, call.Digest = uint32(callerOf(ctx).position.Index), xxhash.Sum64String(id)|1 // each try lengthens the log
+	if !g.ownRuns.TryRLock() {
+		return unavailable("%s is stopping", g.node.Name)
+	}
+	defer g.ownRuns.RUnlock()
 	verdict, lease, err := g.acceptForQueue(tenant, call)
 	if err != nil || verdict.Status != pb.Response_OK {
 		return cmp.Or(err, unavailable("another call is storing the snapshot %s", id))

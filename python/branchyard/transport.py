@@ -134,6 +134,11 @@ class Transport:
         deadline, failing = time.monotonic() + self._patience, False
         silence = SILENCE_SECONDS
         while True:
+            if method in ("StartCampaign", "ControlCampaign"):  # so that a late try cannot undo a later call
+                try:
+                    request = request | {"fencePosition": self.call("GetHead", {}).get("position")}
+                except ClusterError as error:
+                    raise final(error) from None
             current, delay = self._current, 0.1
             host, port, _ = self._gateways[current]
             resent = {"resent": True} if may_have_landed() and method == "Run" else {}
