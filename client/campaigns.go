@@ -139,8 +139,13 @@ func (c *Campaign) StartFile(
 	var result *api.StartCampaignResult
 	key := c.key(fmt.Sprintf("start %x", sha256.Sum256(request.LinesGzip)))
 	r := c.client.starting(key)
-	err = r.do(ctx, func(s service) (err error) {
-		result, err = s.StartCampaign(ctx, request)
+	err = r.do(ctx, func(s service) error {
+		head, err := s.GetHead(ctx, &api.Empty{}) // so that a late try cannot undo a later call
+		if err == nil {
+			try := request.CloneVT()
+			try.FencePosition = head.Position
+			result, err = s.StartCampaign(ctx, try)
+		}
 		return err
 	})
 	return result, r.outcomeOf(key, UnknownOutcomeError{Campaign: c.Name}, err)

@@ -576,3 +576,30 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An unread message ran its agent again for ever](unread-message-reruns-for-ever.md) | libraries | fixed |
 | [Python's `submit` failed on a replaced standard output](python-submit-fails-on-a-replaced-stdout.md) | libraries | fixed |
 | [A run from a snapshot of a repair was started again for ever](snapshot-of-a-repair-runs-for-ever.md) | runs | fixed |
+| [An unreachable worker hung `kill --tenant`](unreachable-worker-hangs-kill.md) | health | fixed |
+| [A campaign from a tenant's snapshot could not start](campaign-from-a-tenants-snapshot-cannot-start.md) | queue | fixed |
+| [A campaign started out of order](campaign-starts-out-of-order.md) | queue | fixed |
+| [A campaign's error named the wrong character](campaign-error-names-wrong-character.md) | queue | fixed |
+| [A cancel left a campaign paused](cancel-leaves-a-campaign-paused.md) | queue | fixed |
+| [A late cancel killed the retry](late-cancel-kills-the-retry.md) | queue | fixed |
+| [A late start from the command line landed twice](late-cli-start-lands-twice.md) | queue | fixed |
+| [A late start landed a campaign twice](late-start-lands-twice.md) | queue | fixed |
+| [A paused campaign started runs](paused-campaign-starts-runs.md) | queue | fixed |
+| [A paused campaign went on](paused-campaign-goes-on.md) | queue | fixed |
+| [A paused tenant could not cancel](paused-tenant-cannot-cancel.md) | queue | fixed |
+| [A paused tenant moved the horizon](paused-tenant-moves-the-horizon.md) | queue | fixed |
+| [A rehearsal stood for the real run](rehearsal-stands-for-the-real-run.md) | queue | fixed |
+| [A replaced scheduler started runs](replaced-scheduler-starts-runs.md) | queue | fixed |
+| [A restarted gateway started a queued id](restarted-gateway-starts-a-queued-id.md) | queue | fixed |
+| [A restored campaign could not be resumed](restored-campaign-cannot-be-resumed.md) | queue | fixed |
+| [A retry passed the pause and the quota](retry-passes-pause-and-quota.md) | queue | fixed |
+| [A retry took an old outcome](retry-takes-an-old-outcome.md) | queue | fixed |
+| [A run queued after a restore never ran](queued-after-restore-never-runs.md) | queue | fixed |
+| [A second `after` dropped the first](second-after-key-drops-the-first.md) | queue | fixed |
+| [A woken scheduler panicked](woken-scheduler-panics.md) | queue | fixed |
+| [Go's campaign garbled a file's name](go-campaign-garbles-a-file-name.md) | queue | fixed |
+| [Half a surrogate pair was replaced](half-surrogate-is-replaced.md) | queue | fixed |
+| [Runs started during `kill --tenant`](runs-start-during-kill-tenant.md) | queue | fixed |
+| [Two campaigns shared an id](two-campaigns-share-an-id.md) | queue | fixed |
+| [A gateway's restart ruined a restore](gateway-restart-ruins-a-restore.md) | upgrade | fixed |
+| [A second restore landed work twice](second-restore-lands-work-twice.md) | upgrade | fixed |

@@ -20,8 +20,9 @@ type order struct {
 }
 
 // checkOrder refuses a paused tenant's own order. Any change is a version, and `retain` counts those.
+// It may still cancel, which it cannot repeat while it can queue and retry nothing.
 func (t *scheduler) checkOrder(o order) error {
-	if !o.byTenant {
+	if !o.byTenant || o.Action == api.ControlCampaignRequest_ACTION_CANCEL {
 		return nil
 	}
 	return t.checkNotPaused()

@@ -92,7 +92,11 @@ func TestAWriteLandsOnceAndOnlyAfterItsWritersOwn(t *testing.T) {
 		return land()
 	}
 	write(first, errSuperseded, 3)
-	if !errors.Is(first.check(t.Context()), errSuperseded) || second.check(t.Context()) != nil {
+	entries, err := storage.Get(t.Context(), "red", storage.head(), tokenPrefix+"red")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if token := string(entries[0].Content); first.knows(token) || !second.knows(token) {
 		t.Fatal("the writers are wrong about which is current")
 	}
 }

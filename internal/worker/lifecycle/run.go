@@ -221,7 +221,7 @@ func (r *Run) askToAccept(nonce uint64, killed bool) (*pb.Response, error) {
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
 		Summary: summary.Of(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
 		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
-		Operators: r.request.Operators(), Move: r.request.Move,
+		Operators: r.request.Operators(), Fence: r.request.Fence, Move: r.request.Move,
 	})
 }
 

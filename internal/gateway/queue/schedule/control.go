@@ -25,7 +25,7 @@ func (c *Campaign) IsChangedBy(request *api.ControlCampaignRequest) bool {
 	case request.FenceId != "" && request.FenceId == c.header.ControlId:
 		return false
 	case request.Action == api.ControlCampaignRequest_ACTION_CANCEL:
-		return c.counts[unended] > c.cancelled
+		return c.counts[unended] > c.cancelled || c.header.Paused
 	case request.Action == api.ControlCampaignRequest_ACTION_RETRY:
 		return c.Failed() > 0 || c.cancelled > 0
 	}
