@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 func refusedBy(err error, quota string) bool {
@@ -65,10 +67,15 @@ func TestAnImportThatWasAcceptedIsNeverRefused(t *testing.T) {
 	const transfers = 32
 	for range transfers {
 		stalled.Go(func() {
-			_, _ = cluster.Import(ctx, nil, func(yield func(client.File, error) bool) {
-				yield(client.File{Path: "large", Data: make([]byte, 2<<20)}, nil)
-				<-ctx.Done()
+			result, err := cluster.Import(ctx, nil, func(yield func(client.File, error) bool) {
+				// It sends more now and then, since only sending tells it that its connection has broken.
+				for n := 0; yield(client.File{Path: fmt.Sprint("large", n), Data: make([]byte, 2<<20)}, nil); n++ {
+					sleep.For(ctx, 10*time.Second)
+				}
 			})
+			if t.Failed() {
+				t.Logf("a stalled import ended with %v, %v", result, err)
+			}
 		})
 	}
 	eventually(t, "the imports are under way", func() bool {

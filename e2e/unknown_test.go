@@ -108,12 +108,16 @@ func TestACommandRemembersAnUnknownOutcome(t *testing.T) {
 func TestPythonRemembersAnUnknownOutcome(t *testing.T) {
 	var called sync.Map
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if strings.HasSuffix(r.URL.Path, "/GetHead") { // a campaign's calls ask for their fence first
+			fmt.Fprint(w, `{"position": "1"}`)
+			return
+		}
 		status, code := http.StatusServiceUnavailable, "unavailable"
 		if _, again := called.LoadOrStore(r.URL.Path, nil); again {
 			status, code = http.StatusTooManyRequests, "resource_exhausted"
 			w.Header().Set("Retry-After", "1")
 		}
-		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(status)
 		fmt.Fprintf(w, `{"code": %q}`, code)
 	}))

@@ -13,6 +13,7 @@ They make no version, outlast the campaign, and are in no backup. They hold only
 
 `TestALateOrRepeatedControlChangesNothing` lost its half about late calls, since the schedule no longer judges those. A second model found it weaker for that.
 `faults/queue/late-cancel-kills-the-retry.sh` and the two late starts show the same on real processes.
+`TestPythonRemembersAnUnknownOutcome`'s mock gateway now answers `GetHead`, which Python asks first.
 
 ## Left
 
