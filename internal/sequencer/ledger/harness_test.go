@@ -175,7 +175,7 @@ func (c *cluster) pass(duration time.Duration) {
 		c.leader.Tick(c.now)
 		c.twin.tick(c.now)
 		for _, beat := range c.beats {
-			c.beat(beat).ok()
+			beat.ConfigEpoch = c.beat(beat).ok().ConfigEpoch
 		}
 		c.flush()
 	}

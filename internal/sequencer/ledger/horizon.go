@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -30,7 +31,7 @@ func (s *State) keepFork(fork uint64) {
 func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 	s := l.state
 	keep := s.config.KeepVersions
-	if keep == 0 || keep >= s.head {
+	if !l.nodes.workersKnowOfRetain() || keep >= s.head {
 		l.nodes.pins.unpinned = 0
 		return
 	}
@@ -44,6 +45,30 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 		horizon = min(horizon, *marks.OldestPin)
 	}
 	marks.Horizon = max(marks.Horizon, horizon)
+}
+
+// A notice is when this leader first saw that `retain` is set, and the configuration's epoch then.
+type notice struct {
+	epoch uint64
+	at    time.Duration
+}
+
+// workersKnowOfRetain reports whether `retain` is set, and every run can know that. A run pins its git history only then.
+// A worker that has not heard within a lease has given its runs up.
+func (nm *nodeManager) workersKnowOfRetain() bool {
+	s := nm.state
+	if s.config.KeepVersions == 0 {
+		nm.pins.retain = nil
+		return false
+	}
+	if nm.pins.retain == nil {
+		nm.pins.retain = &notice{s.config.Epoch, nm.clock}
+	}
+	set := nm.pins.retain
+	return nm.clock-set.at > runLease || s.runs.oldestSerial() == s.runs.nextSerial ||
+		!slices.ContainsFunc(s.config.Nodes, func(node *pb.Node) bool {
+			return node.Role == roleWorker && !node.Lost && nm.members[node.Name].heartbeat.GetConfigEpoch() < set.epoch
+		})
 }
 
 func (l *Leader) getHead(request *pb.GetHead) *pb.Response {

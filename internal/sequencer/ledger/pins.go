@@ -16,6 +16,7 @@ type pins struct {
 	held map[uint64]pin // by the gateway's incarnation. Under zero is the oldest that the last leader logged.
 	// unpinned is where the horizon could be without them.
 	unpinned uint64
+	retain   *notice
 
 	// Pins hold nothing below floor, which is where the horizon could have been at least limits.MaxTimeout ago.
 	floor, nextFloor uint64

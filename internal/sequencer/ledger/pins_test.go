@@ -71,6 +71,30 @@ func TestARunHandsAPinnedForkToItsKeptChanges(t *testing.T) {
 	same(t, c.follower.marks.Horizon, 15)
 }
 
+func TestNothingIsCollectedUnderARunWhoseWorkerHasNotHeardOfRetain(t *testing.T) {
+	for _, hears := range []bool{true, false} {
+		c := newCluster(t, Options{})
+		c.commitSome(5)
+		c.start("reader")
+		c.configure(&pb.Configure{KeepVersions: new(uint64(1))}).ok()
+		passDeaf := func(duration time.Duration) {
+			const beat = 250 * time.Millisecond
+			for range duration / beat {
+				c.beatOf("w").ConfigEpoch = 0
+				c.pass(beat)
+			}
+		}
+		passDeaf(runLease / 2)
+		same(t, c.follower.marks.Horizon, 0)
+		if hears {
+			c.pass(2 * sweepPeriod)
+		} else {
+			passDeaf(runLease)
+		}
+		same(t, c.follower.marks.Horizon, 4)
+	}
+}
+
 func TestBackupsHoldWhatIsRetainedAndNotEachOthersPins(t *testing.T) {
 	c := newCluster(t, Options{})
 	begin := func() uint64 {
