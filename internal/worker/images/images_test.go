@@ -102,6 +102,12 @@ func TestLayersApplyInOrder(t *testing.T) {
 		"empty=":            {"old=1", ".wh.old= empty=>.wh.old"},
 		"d/a=1 l->d":        {"d/a=1 l->d d/a=>d/a l/a=>d/a"},
 		"":                  {"null!", "void=>null"},
+
+		"d/new=2 l->d":         {"d/old=1 l->d", "l/new=2 l/.wh.old= l/.wh.new="},
+		"d/e/new=2 l->d":       {"d/e/old=1 l->d", "l->d l/e/new=2 l/e/.wh..wh..opq="},
+		"a/t=1 b/t=2 l->b":     {"a/t=1 b/t=2 l->a", "l/.wh.t= l->b"},
+		"moved=1":              {"d/old=1", "moved=>d/old .wh..wh..opq="},
+		"first=1 old=2 then=2": {"old=1", "first=>old .wh.old= old=2 then=>old"},
 	} {
 		root := t.TempDir()
 		if err := unpackInto(t, root, newImage(layers...)); err != nil || describe(t, root) != want {

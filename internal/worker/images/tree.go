@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -60,51 +59,6 @@ func (t *tree) openFolder(name string) (int, error) {
 		return 0, err
 	}
 	return t.open(name, unix.O_PATH|unix.O_DIRECTORY)
-}
-
-// hide removes what an entry hides of the lower layers. It is given all of a layer's entries before add is given any,
-// so a whiteout hides nothing of its own layer. It follows no link, since what that leads to has another path.
-func (t *tree) hide(header *tar.Header, _ io.Reader) error {
-	above, base := path.Dir(header.Name), path.Base(header.Name)
-	hidden, isWhiteout := strings.CutPrefix(base, image.WhiteoutPrefix)
-	if !isWhiteout && header.Typeflag != tar.TypeDir {
-		return nil
-	}
-	folder, err := t.openWith(above, unix.O_PATH|unix.O_DIRECTORY, unix.RESOLVE_NO_SYMLINKS)
-	if err != nil {
-		return confine.UnlessMissing(err)
-	}
-	defer unix.Close(folder)
-	if base == image.OpaqueWhiteout {
-		names, err := t.list(above, -1)
-		for i := 0; i < len(names) && err == nil; i++ {
-			err = remove(folder, names[i])
-		}
-		return err
-	}
-	if kind := kindOf(folder, hidden); kind != 0 && (isWhiteout || kind != unix.S_IFDIR) {
-		return remove(folder, hidden)
-	}
-	return nil
-}
-
-func (t *tree) add(header *tar.Header, content io.Reader) error {
-	isWhiteout := func(name string) bool { return strings.HasPrefix(path.Base(name), image.WhiteoutPrefix) }
-	switch {
-	case isWhiteout(header.Name):
-		return nil
-	case header.Typeflag != tar.TypeLink:
-		return t.put(header, content)
-	}
-	switch target := t.inode(header.Linkname); {
-	case isWhiteout(header.Linkname):
-		header.Typeflag = tar.TypeReg // a whiteout is an empty file
-	case target == 0 && t.dropped[xxhash.Sum64String(header.Linkname)]:
-		header.Typeflag = tar.TypeFifo // so this name is dropped too
-	case target != 0 && target == t.inode(header.Name):
-		return nil // tar writes this for a file that it is given twice
-	}
-	return t.put(header, content)
 }
 
 // inode returns the number of what is at a path, or 0.

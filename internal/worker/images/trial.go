@@ -31,14 +31,15 @@ func (t *Trial) Apply(plain io.Reader, diffID string) error {
 	if err != nil {
 		return err
 	}
-	for _, visit := range []image.Visitor{t.tree.hide, t.tree.add} {
+	replay := func(visit image.Visitor) error {
 		for _, header := range headers {
 			if err := visit(header, strings.NewReader("")); err != nil {
 				return fmt.Errorf("%.300q: %w", header.Name, err)
 			}
 		}
+		return nil
 	}
-	return nil
+	return t.tree.apply(replay, replay)
 }
 
 // Finish says whether the layers make a root that sandboxes can have.

@@ -44,7 +44,6 @@ func unpack(ctx context.Context, source Source, digest, folder string, reserve f
 		return nil, err
 	}
 	defer t.close()
-	var hiding image.Reader // so that nothing counts twice toward the limits
 	for i, layer := range manifest.Layers {
 		read := func(reader *image.Reader, visit image.Visitor) error {
 			plain, err := image.Decompress(&layerReader{ctx: ctx, source: source, parts: layer.Parts})
@@ -54,13 +53,13 @@ func unpack(ctx context.Context, source Source, digest, folder string, reserve f
 			defer plain.Close()
 			return reader.ReadLayer(plain, config.RootFS.DiffIDs[i], visit)
 		}
-		if i > 0 {
-			err = read(&hiding, t.hide)
+		scan := func(visit image.Visitor) error {
+			if i == 0 {
+				return nil // nothing lies under it
+			}
+			return read(new(t.reader), visit) // a copy, so that nothing counts twice toward the limits
 		}
-		if err == nil {
-			err = read(&t.reader, t.add)
-		}
-		if err != nil {
+		if err := t.apply(scan, func(visit image.Visitor) error { return read(&t.reader, visit) }); err != nil {
 			return nil, fmt.Errorf("layer %d: %w", i+1, err)
 		}
 	}
