@@ -6,6 +6,8 @@
 
 **Cause.** A loaded branch's writes get new times, while the scratch folders keep their old ones.
 
-**Fix.** None yet, and none was tried. Newer times for all of scratch would hide a workspace's edit from an output in `/tmp`. Either both must keep their times, or one mapping must move both.
+**Fix.** Where scratch folders come along, each write is loaded at the time that it had, so both keep their times. Commits since then are shown just before the first write, as in a branch that never moved. A snapshot with no such folders still loads its writes at the present, which leaves those commits their stored times.
 
-**Test.** `faults/mount/move-makes-output-newer-than-scratch.sh`.
+Moving the scratch files' times instead was rejected on paper: it would spoil every cache that records them.
+
+**Test.** `faults/mount/move-makes-output-newer-than-scratch.sh`, and `TestALoadedWriteKeepsItsPlaceAmongScratchFiles`. The test against a local folder loads in both ways.

@@ -13,14 +13,14 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
 
-// Load gives a new branch the version, reads and changes of a saved one. Its debts are untold.
+// Load gives a new branch the version, reads, changes and times of a saved one. Its debts are untold.
 // It needs Options.Resumes.
 func (b *Branch) Load(saved *pb.SavedBranch) error {
 	defer b.leave()
 	if err := b.enter(nil); err != nil {
 		return err
 	}
-	err := b.load(saved)
+	err := b.load(saved, true)
 	b.options.Version, b.refreshes = saved.Origin, saved.Refreshes
 	return err
 }
@@ -29,10 +29,10 @@ func (b *Branch) Load(saved *pb.SavedBranch) error {
 // it returns those, and the branch stays at the saved version for its agent to refresh or repair.
 // The error is ErrForbidden if the tenant may no longer read something that the saved branch was shown.
 // It takes the place of whatever the branch has read and changed, in one step for any program that is running.
-func (b *Branch) Resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, err error) {
+func (b *Branch) Resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) (stale []*pb.Stale, err error) {
 	refusal := b.changeAll(func() {
 		b.discard()
-		stale, err = b.resume(saved, judge)
+		stale, err = b.resume(saved, besideScratch, judge)
 		for _, e := range b.entries {
 			b.notice(e.path)
 		}
@@ -40,7 +40,7 @@ func (b *Branch) Resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, 
 	return stale, cmp.Or(refusal, err)
 }
 
-func (b *Branch) resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, err error) {
+func (b *Branch) resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) (stale []*pb.Stale, err error) {
 	if err := b.beginCall(func() string { return "snapshot" }); err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (b *Branch) resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, 
 		return nil, err
 	}
 	quota := b.options.MaxReads
-	if err := b.load(saved); err != nil {
+	if err := b.load(saved, besideScratch); err != nil {
 		return nil, err
 	}
 	defer b.judgedBy(judge)()
@@ -66,7 +66,7 @@ func (b *Branch) resume(saved *pb.SavedBranch, judge Judge) (stale []*pb.Stale, 
 	}
 	b.discard()
 	b.guard.pinned, b.options.MaxReads = true, quota
-	return conflict.Stale, b.load(saved)
+	return conflict.Stale, b.load(saved, besideScratch)
 }
 
 // reachHead moves a loaded branch to the head. After a *Conflict it is of no more use.
@@ -136,7 +136,7 @@ func DropGitDir(saved *pb.SavedBranch) {
 	saved.Entries = slices.DeleteFunc(saved.Entries, isOwnGitEntry)
 }
 
-func (b *Branch) load(saved *pb.SavedBranch) error {
+func (b *Branch) load(saved *pb.SavedBranch, besideScratch bool) error {
 	b.moveTo(saved.Version)
 	b.options.Version = saved.Version
 	restoreQuota := b.liftQuota()
@@ -150,7 +150,7 @@ func (b *Branch) load(saved *pb.SavedBranch) error {
 	if err != nil {
 		return err
 	}
-	b.loadTimes(saved)
+	b.loadTimes(saved, besideScratch)
 	if _, read := b.otherNames[keys.Policy()]; read {
 		b.pinned = b.world.Settings()
 	}

@@ -22,6 +22,19 @@ type times struct {
 	// recent has the times that were shown and could be taken for the clock's. Programs copy them from file to file,
 	// and archives keep their whole seconds, so it has those too.
 	recent map[int64]bool
+	// replayedAt is the saved time of a write that is being loaded, if it is to keep that.
+	replayedAt int64
+}
+
+// writeClock returns when the write that is being timed was made.
+func (b *Branch) writeClock() int64 {
+	now := b.world.Now().UnixNano()
+	if at := b.times.replayedAt; at != 0 && at < now {
+		b.times.Issuer = nil // which issues nothing in the past
+		return at
+	}
+	b.times.Issuer = b.options.WriteTimes
+	return now
 }
 
 // stamp gives a file the time of a write.
@@ -30,8 +43,7 @@ func (b *Branch) stamp(f *file) {
 		b.settleLastWrite()
 	}
 	b.times.lastWritten = f
-	b.times.Issuer = b.options.WriteTimes
-	f.writtenNs, f.mtimeNs, f.ownTime = b.times.Write(b.world.Now().UnixNano(), b.version), 0, true
+	f.writtenNs, f.mtimeNs, f.ownTime = b.times.Write(b.writeClock(), b.version), 0, true
 }
 
 // nextTime returns the time of a write, for something that is not one.
@@ -48,7 +60,7 @@ func (b *Branch) settleLastWrite() {
 	if f == nil || f.entry == nil || f.mtimeNs != 0 || b.times.IsCheckout() {
 		return
 	}
-	f.writtenNs = b.times.Replace(b.world.Now().UnixNano(), f.writtenNs, f.entry.base, uint64(f.size()))
+	f.writtenNs = b.times.Replace(b.writeClock(), f.writtenNs, f.entry.base, uint64(f.size()))
 }
 
 // timeOf returns the time to show for a file.

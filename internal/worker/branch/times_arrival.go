@@ -21,7 +21,7 @@ type arrival struct {
 func (b *Branch) arrive(seen, head uint64, whole bool) {
 	b.nextTime() // no write may move past it
 	b.space.names += entryBytes
-	b.times.arrivals = append(b.times.arrivals, arrival{b.times.Arrive(b.world.Now().UnixNano(), seen, head), whole})
+	b.times.arrivals = append(b.times.arrivals, arrival{b.times.Arrive(b.writeClock(), seen, head), whole})
 }
 
 // storedTime returns a time for a committed file that has not been shown.

@@ -174,7 +174,12 @@ func (t *twins) step() {
 		options.Resumes = true
 		t.w.Pass(time.Duration(t.random.IntN(3)) * time.Second)
 		t.b = t.w.Branch(options)
-		must(t.T, t.b.Load(saved))
+		if len(t.story)%2 == 0 {
+			must(t.T, t.b.Load(saved))
+		} else {
+			_, err := t.b.Resume(saved, false, t.w)
+			must(t.T, err)
+		}
 	case "commit":
 		t.commit()
 	case "refresh":

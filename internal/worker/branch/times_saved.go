@@ -31,12 +31,23 @@ type savedTime struct {
 	isDate  bool
 }
 
-// loadTimes gives the files new times in their saved order, as if the branch's writes were made again now.
-func (b *Branch) loadTimes(saved *pb.SavedBranch) {
+// loadTimes makes the branch's writes again, in their saved order. Beside scratch folders, whose files keep their times,
+// each is made at the time that it had. Otherwise they are made now, which leaves later commits their stored times.
+func (b *Branch) loadTimes(saved *pb.SavedBranch, besideScratch bool) {
+	now := b.world.Now().UnixNano()
+	replays := besideScratch && saved.OwnTimesNs != 0 && saved.OwnTimesNs < now
+	if replays {
+		b.times.Issuer = nil
+		b.times.Resume(now, saved.OwnTimesNs, saved.Origin)
+		defer func() { b.times.replayedAt = 0 }()
+	}
 	all, ownFrom := b.savedTimes(saved)
 	slices.SortStableFunc(all, func(x, y savedTime) int { return cmp.Compare(x.ns, y.ns) })
 	var was, is int64 // the last time, in the saved branch and in this one
 	for _, t := range all {
+		if replays {
+			b.times.replayedAt = t.ns
+		}
 		isOwn := t.ns >= ownFrom
 		switch {
 		case t.arrival != nil:

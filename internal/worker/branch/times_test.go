@@ -44,6 +44,26 @@ func TestALaterChangeIsNewerThanAFileThatRanAhead(t *testing.T) {
 	}
 }
 
+func TestALoadedWriteKeepsItsPlaceAmongScratchFiles(t *testing.T) {
+	w := workspace(t)
+	w.Pass(time.Second)
+	b := w.Branch(branch.Options{})
+	must(t, b.WriteFile("before", nil))
+	w.Pass(time.Second)
+	scratch := w.Now().UnixNano()
+	w.Pass(time.Second)
+	must(t, b.WriteFile("after", nil))
+	for range 3 {
+		saved := save(t, b)
+		w.Pass(time.Minute)
+		b = w.Branch(branch.Options{Resumes: true})
+		must(t, b.Load(saved))
+		if before, after := timeOf(t, b, "before")-scratch, timeOf(t, b, "after")-scratch; before >= 0 || after <= 0 {
+			t.Fatalf("the writes are %d and %d ns after a file that was made between them", before, after)
+		}
+	}
+}
+
 func TestACommitAndItsCheckKeepTheOrderOfWrites(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{})

@@ -172,7 +172,7 @@ func (s *session) resume(saved *pb.SavedRun) ([]*pb.Stale, error) {
 	if err := s.pin(oldestVersion(saved)); err != nil { // every later session loads the snapshot anew
 		return nil, err
 	}
-	stale, err := s.branch.Resume(saved.Branch, judge{s})
+	stale, err := s.branch.Resume(saved.Branch, len(saved.Scratch) > 0, judge{s})
 	if err == nil && len(stale) == 0 { // a dropped write may be all that it owes
 		err = s.branch.Inherit()
 	}

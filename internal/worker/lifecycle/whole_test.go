@@ -138,7 +138,7 @@ func (s *story) backUp() {
 	}
 	must(saved.UnmarshalVT(body.Inline))
 	b := s.workspace.Branch(branch.Options{Resumes: true})
-	stale, err := b.Resume(saved.Branch, s.workspace)
+	stale, err := b.Resume(saved.Branch, false, s.workspace)
 	if must(err); len(stale) > 0 {
 		must(b.OweStaleReads(s.workspace))
 	}

@@ -105,7 +105,7 @@ func (w *world) advance(ctx context.Context, name string, saved *pb.SavedRun) er
 		Searches: w.searches.For(name, memorypool.Share{}, func(time.Duration) {}),
 	})
 	defer b.Close()
-	stale, err := b.Resume(saved.Branch, w)
+	stale, err := b.Resume(saved.Branch, len(saved.Scratch) > 0, w)
 	if err != nil {
 		return err
 	}

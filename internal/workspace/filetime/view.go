@@ -118,6 +118,12 @@ func (v *View) Write(now int64, version uint64) int64 {
 	return v.advance(now, v.firstWrite+dateRoom)
 }
 
+// Resume begins the view's own times where those of a saved one began. Each view that does so shows later commits at
+// slightly different times, so two are unlikely to give different commits the same one.
+func (v *View) Resume(now, ownTimes int64, version uint64) {
+	v.Write(ownTimes+dateRoom-1-now%jitterRange, version)
+}
+
 // afterCommits returns the time that a first write must follow. The commits that have not been shown yet need room
 // before it, and so do dates.
 func (v *View) afterCommits(version uint64) int64 {
