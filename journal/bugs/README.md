@@ -605,3 +605,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A second restore landed work twice](second-restore-lands-work-twice.md) | upgrade | fixed |
 | [A test's stalled import missed its broken connection](stalled-import-misses-a-broken-link.md) | other | fixed |
 | [A whiteout under a lower layer's link was ignored](whiteout-under-a-lower-link-is-ignored.md) | queue | fixed |
+| [A few typed calls got their worker killed](entries-eat-the-worker.md) | memory | fixed |

@@ -1,6 +1,8 @@
 package branch
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/merge"
@@ -22,7 +24,7 @@ const (
 
 // owing returns what the branch must have borrowed to hold more bytes besides what it holds.
 func (s *space) owing(more int64) int64 {
-	held := s.memory + s.drafts - s.sharedBytes + s.retained + s.values + s.searches + s.dropped + s.waiting + max(0, s.names-freeNames)
+	held := s.memory + s.drafts - s.sharedBytes + s.copiedBytes + s.retained + s.values + s.searches + s.dropped + s.waiting + max(0, s.names-freeNames)
 	return (max(0, held+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
 }
 
@@ -60,8 +62,10 @@ func (s *space) shareBase(draft *merge.Draft) {
 	s.shared[draft], s.sharedBytes = true, s.sharedBytes+draft.Base().Len()
 }
 
-// dropBase undoes shareBase, if that did anything.
+// dropBase undoes shareBase and affordCopy, if those did anything.
 func (s *space) dropBase(draft *merge.Draft) {
+	s.copiedBytes -= s.copied[draft]
+	delete(s.copied, draft)
 	if s.shared[draft] {
 		delete(s.shared, draft)
 		s.sharedBytes -= draft.Base().Len()
@@ -69,16 +73,20 @@ func (s *space) dropBase(draft *merge.Draft) {
 	}
 }
 
-// unshare has the branch pay in full for a draft that is about to copy its base.
-func (s *space) unshare(draft *merge.Draft) error {
-	if !s.shared[draft] {
+// affordCopy has the branch pay for a draft that is about to copy its base, which it then holds twice.
+func (s *space) affordCopy(draft *merge.Draft) error {
+	size := draft.Base().Len()
+	if s.copied[draft] == size {
 		return nil
 	}
-	err := s.afford(draft.Base().Len())
-	if err == nil {
-		s.dropBase(draft)
+	if err := s.afford(size); err != nil {
+		return err
 	}
-	return err
+	if s.copied == nil {
+		s.copied = map[*merge.Draft]int64{}
+	}
+	s.copied[draft], s.copiedBytes = size, s.copiedBytes+size
+	return nil
 }
 
 // repay gives back what the branch has borrowed and does not hold.
@@ -95,14 +103,38 @@ func (s *space) keepLoan() int64 {
 	return kept
 }
 
-// parsing starts work on some bytes of text, whose CPU time is charged when the result is called.
-func (b *Branch) parsing(bytes int64) (done func()) {
-	start := b.world.Now()
-	return func() {
-		if b.options.Charge != nil {
-			b.options.Charge(min(b.world.Now().Sub(start), time.Duration(bytes)*slowestParse))
+// parse does some work on text once there is memory for it, and charges its CPU time. The work must wait for nothing.
+// The error is ENOMEM if the worker could never hold it.
+func (b *Branch) parse(cost merge.Cost, work func()) error {
+	if cost.Memory > freeMemory {
+		done, err := b.space.share.Work(b.ctx, cost.Memory)
+		if err != nil {
+			return err
 		}
+		defer done()
 	}
+	start := b.world.Now()
+	if work(); b.options.Charge != nil {
+		b.options.Charge(min(b.world.Now().Sub(start), time.Duration(cost.Text)*slowestParse))
+	}
+	return nil
+}
+
+// parseIfItFits is parse for work that can be done without, as a merge can.
+func (b *Branch) parseIfItFits(cost merge.Cost, work func()) error {
+	if err := b.parse(cost, work); !errors.Is(err, syscall.ENOMEM) {
+		return err
+	}
+	return nil
+}
+
+// MergeFiles is merge.Files. Files that are too large to parse do not merge. It needs no lock.
+func (b *Branch) MergeFiles(rule merge.Rule, base, ours, theirs []byte) (merged []byte, merges bool, err error) {
+	err = b.parseIfItFits(merge.CostOf(rule, base, ours, theirs), func() {
+		result, conflict := merge.Files(rule, base, ours, theirs)
+		merged, merges = result, conflict == nil
+	})
+	return merged, merges, err
 }
 
 // affordNames is afford for entries that are about to be added.

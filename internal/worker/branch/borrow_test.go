@@ -199,3 +199,23 @@ func TestABranchWaitsForMemory(t *testing.T) {
 		t.Fatalf("a branch that holds memory got %v after %d more waits", err, waits-3)
 	}
 }
+
+func TestAFileIsNotParsedWithoutTheMemoryForIt(t *testing.T) {
+	var text []byte
+	for i := 20_000; i > 0; i-- {
+		text = fmt.Appendf(text, "%d=1\n", i)
+	}
+	w := branchtest.New(t, map[string]string{"deps.lock": string(text)})
+	w.Configure(&pb.Config{Policy: rules})
+	b := w.Branch(branch.Options{Memory: memorypool.NewPool(4 * mebibyte).For("red")})
+	_, _, err := b.Entry("deps.lock", "7")
+	for _, err := range []error{err, b.SetEntry("deps.lock", "7", "2")} {
+		if !errors.Is(err, syscall.ENOMEM) {
+			t.Errorf("a typed call gave %v", err)
+		}
+	}
+	must(t, b.EditFile("deps.lock", append(text, "new=1\n"...)))
+	if effects, err := b.Seal(); err != nil || len(effects.Contents) != 1 {
+		t.Errorf("a rewrite did not replace the file: %v", err)
+	}
+}

@@ -42,6 +42,9 @@ type space struct {
 	// The drafts whose bases the pool counts, and the size of those bases.
 	shared      map[*merge.Draft]bool
 	sharedBytes int64
+	// copied has the drafts that hold a copy of their bases besides.
+	copied      map[*merge.Draft]int64
+	copiedBytes int64
 
 	spill  Spill
 	blocks int64   // how many the spill file has

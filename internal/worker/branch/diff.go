@@ -39,8 +39,9 @@ func (d *differ) texts(name string, before, after []byte) string {
 			names[i] = "ab"[i:i+1] + "/" + name
 		}
 	}
-	defer d.parsing(int64(len(before) + len(after)))()
-	diff := merge.Unified(names[0], names[1], before, after)
+	var diff string
+	// A diff that cannot be made is left out, as a long one is.
+	_ = d.parse(merge.CostOf(merge.Rule{Kind: merge.Lines}, before, after), func() { diff = merge.Unified(names[0], names[1], before, after) })
 	if d.made += len(diff); d.made > diffBytes {
 		return ""
 	}

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -254,11 +255,12 @@ func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
 		if err != nil {
 			return err
 		}
-		defer b.parsing(draft.Content().Len())()
-		data, exists, names, err := draft.Entry(key)
+		var data []byte
+		var names []string
+		refusal := b.parse(draft.EntryCost(key), func() { data, found, names, err = draft.Entry(key) })
 		b.dependOn(e, names)
-		value, found = string(data), exists
-		return withErrno(err, syscall.EINVAL)
+		value = string(data)
+		return cmp.Or(refusal, withErrno(err, syscall.EINVAL))
 	})
 	return value, found, err
 }
@@ -275,19 +277,23 @@ func (b *Branch) SetEntry(path, key, value string) error {
 				return err
 			}
 		}
-		defer b.parsing(draft.Content().Len())()
 		if !draft.SetsInPlace(key) {
-			if err := b.space.unshare(draft); err != nil {
+			if err := b.space.affordCopy(draft); err != nil {
 				b.dependOn(e, nil)
 				return err
 			}
 		}
-		if err := draft.SetEntry(key, []byte(value)); err != nil {
+		var names []string
+		refusal := b.parse(draft.EntryCost(key), func() {
+			if err = draft.SetEntry(key, []byte(value)); err == nil {
+				_, _, names, _ = draft.Entry(key) // an error leaves no names
+			}
+		})
+		if refusal != nil || err != nil {
 			b.dependOn(e, nil)
-			return withErrno(err, syscall.EINVAL)
+			return cmp.Or(refusal, withErrno(err, syscall.EINVAL))
 		}
 		if e.isFile() {
-			_, _, names, _ := draft.Entry(key) // an error leaves no names
 			b.setByEntry(e, names)
 			return nil
 		}

@@ -220,11 +220,13 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer s.parsing(f.size() + int64(e.base.Size))()
-	if change, err := draft.Edit(e.base.Version); err == nil && edit.Validate(change) == nil {
-		return change, nil
-	}
-	return nil, nil
+	var valid *pb.Edit
+	err = s.parseIfItFits(draft.EditCost(), func() {
+		if change, err := draft.Edit(e.base.Version); err == nil && edit.Validate(change) == nil {
+			valid = change
+		}
+	})
+	return valid, err
 }
 
 func (s *sealer) put(e *entry, creates bool) error {

@@ -4,7 +4,6 @@ import (
 	"reflect"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
@@ -62,12 +61,11 @@ func (b *Branch) tryMerged(s *recordedSearch, e *entry) (committed agent.Hit, sa
 	if err != nil {
 		return committed, false, err
 	}
-	defer b.parsing(int64(len(base) + len(ours) + len(theirs)))()
 	try := func(content []byte) agent.Hit {
 		file := &pb.Entry{Kind: pb.Entry_FILE, Mode: found[0].Mode, Size: uint64(len(content))}
 		hit, _ := s.Try(e.path, file, search.MaxFileSize, func(length uint64) ([]byte, error) { return content[:length], nil }) // only reading can fail
 		return hit
 	}
-	merged, conflict := merge.Files(b.guess(e.path).Rule, base, ours, theirs)
-	return try(theirs), conflict == nil && reflect.DeepEqual(try(ours), try(merged)), nil
+	merged, merges, err := b.MergeFiles(b.guess(e.path).Rule, base, ours, theirs)
+	return try(theirs), merges && reflect.DeepEqual(try(ours), try(merged)), err
 }

@@ -337,16 +337,20 @@ func (b *Branch) mergeInto(e *entry, rule merge.Rule, base, ours []byte) (bool, 
 	if err != nil {
 		return false, err
 	}
-	defer b.parsing(int64(len(base) + len(ours) + len(theirs)))()
-	merged, conflict := merge.Files(rule, base, ours, theirs)
-	if conflict == nil {
-		// What the other side has done too is no longer in the edit, which must not land if that is undone.
-		if shared := merge.Absorbed(rule, base, ours, theirs, merged); len(shared) > 0 {
-			b.dependOn(e, shared)
-		}
-		_, err = b.rewrite(e, merged)
+	merged, merges, err := b.MergeFiles(rule, base, ours, theirs)
+	if !merges {
+		return false, err
 	}
-	return conflict == nil, err
+	// What the other side has done too is no longer in the edit, which must not land if that is undone.
+	var shared []string
+	if err := b.parse(merge.CostOf(rule, base, ours, theirs), func() { shared = merge.Absorbed(rule, base, ours, theirs, merged) }); err != nil {
+		return false, err
+	}
+	if len(shared) > 0 {
+		b.dependOn(e, shared)
+	}
+	_, err = b.rewrite(e, merged)
+	return true, err
 }
 
 // forget makes a path unknown again. It leaves the path's file to the caller.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
-	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -210,7 +209,6 @@ func (r *rebase) wouldMerge(ours *file, c *change) (bool, error) {
 			return false, err
 		}
 	}
-	defer r.parsing(int64(len(texts[0]) + len(texts[1]) + len(texts[2])))()
-	_, conflict := merge.Files(r.guess(c.before.path).Rule, texts[0], texts[1], texts[2])
-	return conflict == nil, nil
+	_, merges, err := r.MergeFiles(r.guess(c.before.path).Rule, texts[0], texts[1], texts[2])
+	return merges, err
 }

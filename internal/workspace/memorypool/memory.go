@@ -8,7 +8,10 @@ package memorypool
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -16,7 +19,8 @@ import (
 
 // A Pool counts bytes. It allocates none of them, and is safe for concurrent use.
 type Pool struct {
-	size  int64
+	size  atomic.Int64
+	work  work
 	ropes ropes
 
 	mu    sync.Mutex
@@ -26,8 +30,14 @@ type Pool struct {
 
 // NewPool returns an empty pool.
 func NewPool(size int64) *Pool {
-	return &Pool{size: size, held: map[string]int64{}, ropes: ropes{byTenant: map[string]*rope.Tally{}}}
+	p := &Pool{held: map[string]int64{}, ropes: ropes{byTenant: map[string]*rope.Tally{}}}
+	p.work.parts = semaphore.NewWeighted(workParts)
+	p.Resize(size)
+	return p
 }
+
+// Resize applies to what is taken from now on.
+func (p *Pool) Resize(size int64) { p.size.Store(size) }
 
 // Used returns how much is taken.
 func (p *Pool) Used() int64 {
@@ -67,7 +77,7 @@ func (s Share) Take(bytes int64) error {
 	if held == 0 {
 		tenants++
 	}
-	if p.total+bytes > p.size && held+bytes > p.size/tenants {
+	if size := p.size.Load(); p.total+bytes > size && held+bytes > size/tenants {
 		return fmt.Errorf("%w: the runs of tenant %s hold %d MiB of this worker's memory, and it has no room for %d KiB more: %w",
 			limits.ErrExceeded, s.tenant, held>>20, bytes>>10, syscall.ENOMEM)
 	}
@@ -87,7 +97,7 @@ func (s Share) Give(bytes int64) {
 }
 
 // CouldHold reports whether Take would allow some bytes once all others have been given back.
-func (s Share) CouldHold(bytes int64) bool { return s.pool == nil || bytes <= s.pool.size }
+func (s Share) CouldHold(bytes int64) bool { return s.pool == nil || bytes <= s.pool.size.Load() }
 
 func (p *Pool) add(tenant string, held, total int64) {
 	p.total += total

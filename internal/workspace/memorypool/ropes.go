@@ -15,7 +15,7 @@ type ropes struct {
 }
 
 // Crowded reports whether enough of the pool is taken for HoldRope to be worth its time, about 0.2 ms a MiB.
-func (s Share) Crowded() bool { return s.pool != nil && s.pool.Used() > s.pool.size/4 }
+func (s Share) Crowded() bool { return s.pool != nil && s.pool.Used() > s.pool.size.Load()/4 }
 
 // HoldRope counts the part of a rope that is not counted yet, until DropRope.
 // It never refuses, so it is for a caller that has taken the rope's whole size and will give that back.

@@ -171,8 +171,10 @@ func (b *rebase) mergeFile(path string, before, ours, after gitformat.Node) (git
 		}
 		contents = append(contents, content)
 	}
-	merged, conflict := merge.Files(rule, contents[0], contents[1], contents[2])
-	if conflict != nil {
+	merged, merges, err := b.Branch.MergeFiles(rule, contents[0], contents[1], contents[2])
+	if err != nil {
+		return ours, err
+	} else if !merges {
 		return ours, errStays
 	}
 	if ours.Mode == before.Mode {
