@@ -69,6 +69,9 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Respo
 	defer cancel()
 	var found []*pb.End
 	size := 0
+	if err := roomForPage(ctx, size, 2*listedBytes); err != nil {
+		return err
+	}
 	keepNewest := func() { // and one more, which shows that there is another page
 		slices.SortFunc(found, func(a, b *pb.End) int { return placeOf(b).compare(placeOf(a)) })
 		size = 0
@@ -90,7 +93,9 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Respo
 			if reached = min(reached, end.Receipt.EndedUnixNs); filter.matches(end) && who.owns(end.Receipt.Owner()) {
 				found, size = append(found, &pb.End{Head: end.Head, Serial: end.Serial, Receipt: listable(end.Receipt)}), size+end.Receipt.SizeVT()
 			}
-			if len(found) > 2*filter.limit || size > 4*listedBytes {
+			if err := roomForPage(ctx, size, 2*listedBytes); err != nil {
+				return false, err
+			} else if len(found) > 2*filter.limit || size > 2*listedBytes {
 				keepNewest()
 			}
 		}

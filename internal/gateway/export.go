@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -15,6 +16,9 @@ import (
 func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream *connect.ServerStream[api.FileBatch]) error {
 	v, err := g.viewAt(ctx, request.At)
 	if err != nil {
+		return err
+	}
+	if err := makeRoom(ctx, storeapi.SmallFile); err != nil {
 		return err
 	}
 	path, entry, err := v.find(ctx, request.Path, !request.EntriesOnly)
@@ -33,6 +37,8 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 		if v.Version > 0 { // or it is empty
 			defer g.pin(v.caller, v.Version, pinLingers)()
 		}
+	} else if err := makeRoom(ctx, entry.Size); err != nil {
+		return err
 	}
 	e := &export{view: v, stream: stream, entriesOnly: request.EntriesOnly}
 	if entry.Kind == pb.Entry_FILE {

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -14,8 +16,9 @@ import (
 
 const (
 	// pageBytes is the size at which a page of a list ends.
-	pageBytes = 32 << 20
-	maxRead   = 16 << 20
+	pageBytes    = 32 << 20
+	listingBytes = pageBytes / 4
+	maxRead      = 16 << 20
 )
 
 func (g *gateway) GetHead(ctx context.Context, _ *api.Empty) (*api.Head, error) {
@@ -44,13 +47,16 @@ func (g *gateway) List(ctx context.Context, request *api.PathRequest) (*api.List
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	size := 0
+	if err := roomForPage(ctx, size, listingBytes); err != nil {
+		return nil, err
+	}
 	for entry, err := range v.Entries(ctx, dir, after) {
-		if err != nil {
+		if err := cmp.Or(err, roomForPage(ctx, size, listingBytes)); err != nil {
 			return nil, err
 		}
 		if path := keys.Child(dir, entry.Name); v.shows(path, entry) {
 			listing.Entries = append(listing.Entries, publicEntry(path, entry))
-			if size += len(path) + 64; size >= pageBytes/4 {
+			if size += len(path) + 64; size >= listingBytes {
 				listing.Next = api.QuotePath(entry.Name)
 				break
 			}
@@ -64,6 +70,9 @@ func (g *gateway) Read(ctx context.Context, request *api.PathRequest) (*api.File
 	if err != nil {
 		return nil, err
 	}
+	if err := makeRoom(ctx, storeapi.SmallFile); err != nil {
+		return nil, err
+	}
 	path, entry, err := v.find(ctx, request.Path, true)
 	switch {
 	case err != nil:
@@ -72,6 +81,9 @@ func (g *gateway) Read(ctx context.Context, request *api.PathRequest) (*api.File
 		return nil, invalid("%q is a directory", path)
 	case entry.Size > maxRead:
 		return nil, invalid("%q has %d bytes, and Read answers with at most %d: use Export", path, entry.Size, maxRead)
+	}
+	if err := makeRoom(ctx, entry.Size); err != nil {
+		return nil, err
 	}
 	data, err := content(ctx, v.Snapshot, path, entry)
 	return &api.File{Entry: publicEntry(path, entry), Data: data}, err

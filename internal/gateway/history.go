@@ -19,6 +19,8 @@ const (
 	scanLimit    = 64 * keys.HistoryBlock
 	scanPatience = readPatience * 2 / 3
 	maxLogLimit  = 10_000
+	// commitPageBytes is the size at which a page of commits ends.
+	commitPageBytes = 4 * batchBytes
 )
 
 // backwards reads ranges that cover up to count versions from newest down, small ones first, until read has enough.
@@ -72,7 +74,7 @@ func (p *commitPage) add(commit *api.Commit) {
 
 func (p *commitPage) full() bool {
 	return p.ended || len(p.Commits) >= int(min(cmp.Or(p.request.Limit, defaultListLimit), maxLogLimit)) ||
-		p.bytes >= 4*batchBytes || p.seen > 0 && !p.deadline.IsZero() && time.Now().After(p.deadline)
+		p.bytes >= commitPageBytes || p.seen > 0 && !p.deadline.IsZero() && time.Now().After(p.deadline)
 }
 
 func (p *commitPage) list() *api.CommitList {
@@ -98,6 +100,9 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 		if _, err := v.caller.actAs(request.Tenant); err != nil {
 			return nil, err
 		}
+	}
+	if err := makeRoom(ctx, commitPageBytes); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()

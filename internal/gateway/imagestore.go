@@ -72,6 +72,9 @@ func (g *gateway) GetImagePart(ctx context.Context, part *api.ImagePart) (*api.I
 	if err := cmp.Or(err, stored.UnmarshalVT(value)); err != nil {
 		return nil, err
 	}
+	if err := makeRoom(ctx, stored.Body.GetSize()); err != nil {
+		return nil, err
+	}
 	part.Data, err = patiently(ctx, func(ctx context.Context) ([]byte, error) {
 		return g.stores.RunBody(ctx, who.tenant, key, stored.Body)
 	})

@@ -38,6 +38,9 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 	} else if end.KeptChanges == nil {
 		return notFound("run %q did not commit, and kept no changes", end.Receipt.Id)
 	}
+	if err := makeRoom(ctx, end.KeptChanges.Size); err != nil {
+		return err
+	}
 	data, err := patiently(ctx, func(ctx context.Context) ([]byte, error) {
 		return g.stores.RunBody(ctx, who.tenant, end.Receipt.Id, end.KeptChanges)
 	})

@@ -36,6 +36,7 @@ func firstFrame(lostWorker string, losses uint32) uint32 {
 type outputStream struct {
 	gateway *gateway
 	caller  *caller
+	account *account
 	stream  *connect.ServerStream[api.RunEvent]
 	id      string
 	next    uint32
@@ -49,7 +50,7 @@ func (g *gateway) RunAttached(ctx context.Context, request *api.RunRequest, stre
 		return err
 	}
 	e.Index = e.caller.position.Index // or a run that has just ended could wait in a queue, only to find its receipt
-	output := &outputStream{gateway: g, caller: e.caller, stream: stream, id: request.Spec.Id, placed: &e.executing}
+	output := &outputStream{gateway: g, caller: e.caller, account: accountOf(ctx), stream: stream, id: request.Spec.Id, placed: &e.executing}
 	var result *api.RunResult
 	output.followDuring(ctx, tailDelay, func() { result, err = e.run(ctx) })
 	if err != nil {
@@ -79,7 +80,7 @@ func outputLost(end *pb.End) bool { return end.GetOutputLost() || end.GetCollect
 
 func (g *gateway) Logs(ctx context.Context, request *api.LogsRequest, stream *connect.ServerStream[api.RunEvent]) error {
 	who := callerOf(ctx)
-	output := &outputStream{gateway: g, caller: who, stream: stream, id: request.Id, next: request.FromFrame}
+	output := &outputStream{gateway: g, caller: who, account: accountOf(ctx), stream: stream, id: request.Id, next: request.FromFrame}
 	end, live, err := g.findAnywhere(ctx, who, request.Id)
 	switch {
 	case err != nil:
@@ -135,7 +136,7 @@ func (o *outputStream) tailPlaced(ctx context.Context) bool {
 		case output.Tenant == "" || !o.caller.owns(output.Tenant):
 			return false
 		}
-		err = o.send(publicFrames(output.Frames))
+		err = o.sendLive(output)
 		if err != nil || output.Done || len(output.Frames) == 0 {
 			return true
 		}
@@ -153,11 +154,20 @@ func (o *outputStream) tail(ctx context.Context, live *api.LiveRun, soFar bool) 
 			return unavailable("%s has the run's output, and does not give it: %v", live.Worker, err)
 		} else if output.Unknown {
 			return unavailable("the run has just left %s", live.Worker)
-		} else if err := o.send(publicFrames(output.Frames)); err != nil || output.Done || len(output.Frames) == 0 {
+		} else if err := o.sendLive(output); err != nil || output.Done || len(output.Frames) == 0 {
 			return err
 		}
 	}
 	return nil
+}
+
+func (o *outputStream) sendLive(output *pb.Output) error {
+	live := o.account.another() // the call's own is busy with the run
+	defer live.release(forAnswers)
+	if err := live.holdAnswer(output.SizeVT()); err != nil {
+		return err
+	}
+	return o.send(publicFrames(output.Frames))
 }
 
 func (o *outputStream) send(frames []*api.OutputFrame) error {
@@ -183,6 +193,9 @@ func (o *outputStream) send(frames []*api.OutputFrame) error {
 
 // finish sends the frames of result's whole output that are still missing, and then the result.
 func (o *outputStream) finish(result *api.RunResult) error {
+	if err := o.account.holdAnswer(result.SizeVT()); err != nil {
+		return err
+	}
 	first := firstFrame(result.Receipt.GetLostWorker(), result.Receipt.GetLostWorkers())
 	o.next = max(o.next, first)
 	if err := o.send(result.Output[min(int(o.next-first), len(result.Output)):]); err != nil {
@@ -198,6 +211,9 @@ func (g *gateway) storedOutput(ctx context.Context, end *pb.End) ([]*api.OutputF
 		return notice("the run ended without its output being stored, so whatever it printed is lost"), nil
 	case end.GetCollected():
 		return notice("the run is older than the history that the cluster retains, so its output is gone"), nil
+	}
+	if err := makeRoom(ctx, end.GetOutput().GetSize()); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()

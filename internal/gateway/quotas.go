@@ -26,7 +26,8 @@ type quotas struct {
 }
 
 type tenantQuotas struct {
-	calls, transfers     counted
+	calls                counted
+	transfers            transfers
 	excessCalls, resends counted
 	runs                 counted
 	throttle             admission.Throttle
@@ -37,7 +38,7 @@ func (q *quotas) of(tenant string) *tenantQuotas {
 	known, found := q.tenants.Load(tenant)
 	if !found {
 		known, _ = q.tenants.LoadOrStore(tenant, &tenantQuotas{
-			calls: counted{name: "calls", limit: maxCalls}, transfers: counted{name: "transfers", limit: maxTransfers},
+			calls: counted{name: "calls", limit: maxCalls}, transfers: transfers{counted{name: "transfers", limit: maxTransfers}, tenant},
 			runs:        counted{name: "runs", limit: maxRuns},
 			excessCalls: counted{limit: maxExcessCalls}, resends: counted{limit: maxResends},
 		})
@@ -83,6 +84,27 @@ func (c *counted) enter() error {
 		return tooMany(c.name, c.limit)
 	}
 	return nil
+}
+
+// transfers admits as many as there is memory for, up to a fixed number.
+type transfers struct {
+	count  counted
+	tenant string
+}
+
+func (t *transfers) enter() error {
+	if err := t.count.enter(); err != nil {
+		return err
+	} else if !processPools()[forTransfers].TryTake(t.tenant, transferBytes) {
+		t.count.leave()
+		return refused{&api.Refusal{Quota: "gateway_" + t.count.name, RetryAfterMs: 250, Detail: "this gateway has no memory for more of the tenant's transfers"}}
+	}
+	return nil
+}
+
+func (t *transfers) leave() {
+	processPools()[forTransfers].Give(t.tenant, transferBytes)
+	t.count.leave()
 }
 
 func tooMany(what string, limit int64) error {

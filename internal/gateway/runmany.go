@@ -19,10 +19,10 @@ const maxUnsent = 1 << 14
 func (g *gateway) RunMany(ctx context.Context, stream *connect.BidiStream[api.RunRequests, api.RunResults]) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	runs := &runStream{gateway: g, results: make(chan *api.RunResult, maxUnsent), idle: make(chan streamedRun)}
+	runs := &runStream{gateway: g, stream: stream, cancel: cancel, results: make(chan *api.RunResult, maxUnsent), idle: make(chan streamedRun)}
 	sent := make(chan error, 1)
-	go func() { sent <- runs.send(stream, cancel) }()
-	err := runs.receive(ctx, stream)
+	go func() { sent <- runs.send() }()
+	err := runs.receive(ctx)
 	if err != nil {
 		cancel()
 	}
@@ -35,6 +35,9 @@ func (g *gateway) RunMany(ctx context.Context, stream *connect.BidiStream[api.Ru
 // A runStream serves one call of RunMany. Its goroutines are reused, since growing a new stack costs more than a run does here.
 type runStream struct {
 	gateway *gateway
+	stream  *connect.BidiStream[api.RunRequests, api.RunResults]
+	cancel  func()
+	writing sync.Mutex
 	results chan *api.RunResult
 	idle    chan streamedRun
 	runners sync.WaitGroup
@@ -44,12 +47,14 @@ type runStream struct {
 type streamedRun struct {
 	tag       uint64
 	execution *execution
+	// request counts one that is large, and is otherwise nil.
+	request *account
 }
 
-func (s *runStream) receive(ctx context.Context, stream *connect.BidiStream[api.RunRequests, api.RunResults]) error {
-	g, who := s.gateway, callerOf(ctx)
+func (s *runStream) receive(ctx context.Context) error {
+	g, who, call := s.gateway, callerOf(ctx), accountOf(ctx)
 	for {
-		batch, err := stream.Receive()
+		batch, err := s.stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -59,6 +64,7 @@ func (s *runStream) receive(ctx context.Context, stream *connect.BidiStream[api.
 		if err != nil {
 			return err
 		}
+		call.release(forRequests) // each is counted by itself
 		refreshed := false
 		for _, request := range batch.Requests {
 			// The tenant may have been made through another gateway a moment ago.
@@ -71,33 +77,75 @@ func (s *runStream) receive(ctx context.Context, stream *connect.BidiStream[api.
 			if first := callerOf(ctx); who != first {
 				who.queuesIfBusy = first.queuesIfBusy
 			}
-			if e, err := g.admit(who, request); err != nil {
-				s.results <- resultOfError(request.Tag, request.Spec.GetId(), err)
+			if run, err := s.admit(who, call, request); err != nil {
+				s.answer(resultOfError(request.Tag, request.Spec.GetId(), err))
 			} else {
-				s.start(ctx, streamedRun{request.Tag, e})
+				s.start(ctx, run)
 			}
 		}
 	}
 }
 
-func (s *runStream) start(ctx context.Context, first streamedRun) {
+func (s *runStream) admit(who *caller, call *account, request *api.RunRequest) (run streamedRun, err error) {
+	run.tag = request.Tag
+	if size := request.SizeVT(); size > uncountedBytes {
+		run.request = call.another()
+		if err := run.request.hold(forRequests, int64(size)); err != nil {
+			return run, err
+		}
+	}
+	if run.execution, err = s.gateway.admit(who, request); err != nil {
+		run.request.release(forRequests)
+	}
+	return run, err
+}
+
+func (s *runStream) start(ctx context.Context, run streamedRun) {
 	select {
-	case s.idle <- first:
+	case s.idle <- run:
 		return
 	default:
 	}
+	first := run
 	s.runners.Go(func() {
+		held := accountOf(ctx).another()
+		ctx := context.WithValue(ctx, accountKey{}, held)
 		for run, more := first, true; more; run, more = <-s.idle {
 			s.running.Add(1)
 			result, err := run.execution.run(ctx)
 			s.running.Add(-1)
+			if err == nil {
+				err = held.holdAnswer(result.SizeVT())
+			}
 			if err != nil {
 				result = resultOfError(run.tag, run.execution.Request.Spec.Id, err)
 			}
 			result.Tag = run.tag
-			s.results <- result
+			s.answer(result)
+			held.release(forReads)
+			run.request.release(forRequests)
+			first = streamedRun{} // or the goroutine would keep its request
 		}
 	})
+}
+
+// answer queues a small result. It writes any other itself, so that its memory is free on return.
+func (s *runStream) answer(result *api.RunResult) {
+	if result.SizeVT() <= uncountedBytes {
+		s.results <- result
+		return
+	}
+	_ = s.write(&api.RunResults{Results: []*api.RunResult{result}}) // the client has gone
+}
+
+func (s *runStream) write(batch *api.RunResults) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	err := s.stream.Send(batch)
+	if err != nil {
+		s.cancel()
+	}
+	return err
 }
 
 func resultOfError(tag uint64, id string, err error) *api.RunResult {
@@ -113,7 +161,7 @@ func resultOfError(tag uint64, id string, err error) *api.RunResult {
 }
 
 // send writes whatever has gathered since its last write. After a failure it only drains.
-func (s *runStream) send(stream *connect.BidiStream[api.RunRequests, api.RunResults], cancel func()) (err error) {
+func (s *runStream) send() (err error) {
 	batch, size := &api.RunResults{}, 0
 	var pacer batching.Pacer
 	for result := range s.results {
@@ -128,9 +176,7 @@ func (s *runStream) send(stream *connect.BidiStream[api.RunRequests, api.RunResu
 			continue
 		}
 		pacer.TookOf(len(batch.Results), int(s.running.Load()))
-		if err = stream.Send(batch); err != nil {
-			cancel()
-		}
+		err = s.write(batch)
 		clear(batch.Results)
 		batch.Results, size = batch.Results[:0], 0
 	}

@@ -14,6 +14,8 @@ import (
 const (
 	defaultListLimit = 100
 	maxListedRuns    = 100_000
+	// liveRunBytes is about what one takes in a list.
+	liveRunBytes = 256
 )
 
 // findRun returns a run's end, or else its live state. Another tenant's run is not found.
@@ -66,6 +68,11 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		wanted := uint32(maxListedRuns)
 		if request.LostOn == "" {
 			wanted = uint32(filter.limit)
+		}
+		if err := makeRoom(ctx, uint64(wanted)*liveRunBytes); err != nil {
+			return nil, err
+		}
+		if request.LostOn == "" {
 			stored := g.askSchedulers(ctx, tenant, wanted).Runs
 			list.Queued = append(g.listQueued(ctx, tenant, wanted), stored...)
 		}

@@ -14,8 +14,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// messagesPerRead keeps one read of the largest messages within a page.
-const messagesPerRead = 24
+// messageBytes is what a message counts for in a page, besides its size.
+const messageBytes = 1024
 
 // keyView checks a request for a key, and bounds its reads. Keys have the same text form as paths.
 func (g *gateway) keyView(ctx context.Context, request *api.KeyRequest) (view, string, error) {
@@ -53,6 +53,9 @@ func (g *gateway) GetContext(ctx context.Context, request *api.KeyRequest) (*api
 	}
 	if !v.caller.rules.CanAskContext(key) {
 		return nil, denied("the context key %q is private to another tenant", key)
+	}
+	if err := makeRoom(ctx, limits.ValueSize); err != nil {
+		return nil, err
 	}
 	return patiently(ctx, func(ctx context.Context) (*api.ContextEntry, error) {
 		value, found, err := v.ContextGet(ctx, key)
@@ -108,6 +111,9 @@ func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.K
 		return 0, "", invalid("%v", err)
 	}
 	size := 0
+	if err := roomForPage(ctx, size, pageBytes); err != nil {
+		return 0, "", err
+	}
 	entries := func(ctx context.Context) iter.Seq2[*pb.Entry, error] { return v.Keys(ctx, space, prefix, after, true) }
 	err = patientlyEach(ctx, entries, func(entry *pb.Entry) error {
 		if !v.caller.seesKey(space, entry.Name) {
@@ -115,7 +121,7 @@ func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.K
 		}
 		add(api.QuotePath(entry.Name), entry)
 		if size += len(entry.Name) + len(entry.Content) + 16; size < pageBytes {
-			return nil
+			return roomForPage(ctx, size, pageBytes)
 		}
 		next = api.QuotePath(entry.Name)
 		return errPageFull
@@ -147,15 +153,17 @@ func (g *gateway) ListMessages(ctx context.Context, request *api.KeyRequest) (*a
 	}
 	return patiently(ctx, func(ctx context.Context) (*api.MessageList, error) {
 		page, size := &api.MessageList{Version: v.Version}, 0
-		// Reads grow only while the messages turn out small.
-		for count := messagesPerRead; size < pageBytes; count = min(2*count, 256) {
-			messages, total, err := v.Messages(ctx, mailbox, int(skip), count)
+		for size < pageBytes {
+			if err := roomForPage(ctx, size, pageBytes); err != nil {
+				return nil, err
+			}
+			messages, total, err := v.MessagesWithin(ctx, mailbox, int(skip), batchBytes/messageBytes, 1)
 			if err != nil {
 				return nil, err
 			}
 			for _, message := range messages {
 				if size < pageBytes {
-					page.Messages, size, skip = append(page.Messages, message), size+len(message)+1024, skip+1
+					page.Messages, size, skip = append(page.Messages, message), size+len(message)+messageBytes, skip+1
 				}
 			}
 			if int(skip) >= total {

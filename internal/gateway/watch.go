@@ -27,9 +27,12 @@ func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *
 	who, after := v.caller, v.Version
 	for page := (&commitPage{}); ; {
 		page.Next = after
-		if err := stream.Send(&page.CommitList); err != nil {
+		if err := accountOf(ctx).holdAnswer(page.bytes); err != nil {
+			return err
+		} else if err := stream.Send(&page.CommitList); err != nil {
 			return err
 		}
+		accountOf(ctx).release(forReads)
 		for who.position.Head == after {
 			if !sleep.For(ctx, watchInterval) {
 				return ctx.Err()
@@ -48,6 +51,9 @@ func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *
 var errPageFull = errors.New("the page is full")
 
 func (g *gateway) commitsAfter(ctx context.Context, who *caller, after uint64, path string) (*commitPage, error) {
+	if err := makeRoom(ctx, commitPageBytes); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	page := &commitPage{request: &api.LogRequest{Limit: maxLogLimit}}

@@ -73,6 +73,9 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			switch settings.Role {
 			case identity.Sequencer:
 				goruntime.CollectLess()
+				goruntime.FitMemory(cgroup.MemoryLimit() / 4 * 3)
+			case identity.Gateway:
+				goruntime.FitMemory(cgroup.MemoryLimit() / 4 * 3)
 			case identity.Worker:
 				worker.FitHeap(cgroup.MemoryLimit())
 			}

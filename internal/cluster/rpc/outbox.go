@@ -118,6 +118,13 @@ func (o *outbox) full() <-chan struct{} {
 	return o.drained
 }
 
+// unsent returns how many bytes wait behind the write that is under way.
+func (o *outbox) unsent() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.bytes
+}
+
 // writeTo sends frames until the outbox is closed or a write fails.
 func (o *outbox) writeTo(conn *tls.Conn) error {
 	var spare []byte

@@ -19,10 +19,16 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// A caller's probe can be stuck behind its own large requests, so the server volunteers a sign of life this often.
 	pongEveryBytes = 256 << 10
+	// See Server.DropsReplies.
+	unsentLimit, smallReply = 2 * backlogLimit, 1 << 10
 )
 
 // Server answers calls. Register every handler before Serve.
 type Server struct {
+	// DropsReplies may be set before Serve, if callers ask again after any error. A caller can ask for far more than it
+	// reads. While unsentLimit bytes wait for one, it then gets ErrBacklog in place of each reply that is not small.
+	DropsReplies bool
+
 	tls      *tls.Config
 	handlers map[uint16]handler
 	distrust atomic.Pointer[Distrust]
@@ -72,7 +78,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 
 // caller is the server's side of one connection.
 type caller struct {
-	out *outbox
+	out   *outbox
+	drops bool
 
 	mutex   sync.Mutex
 	cancels map[uint64]context.CancelFunc
@@ -97,7 +104,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 		}
 		return verdict
 	}
-	c := &caller{out: newOutbox(), cancels: map[uint64]context.CancelFunc{}}
+	c := &caller{out: newOutbox(), drops: s.DropsReplies, cancels: map[uint64]context.CancelFunc{}}
 	defer c.hangUp()
 	broken := make(chan struct{})
 	go func() {
@@ -165,7 +172,9 @@ func (c *caller) reply(call uint64, reply Message, err error) {
 	if call == 0 {
 		return
 	}
-	if err == nil {
+	if err == nil && c.drops && c.out.unsent() > unsentLimit && reply.SizeVT() > smallReply {
+		err = ErrBacklog
+	} else if err == nil {
 		err = c.out.put(header{kind: kindReply, call: call}, reply)
 	}
 	if err != nil {

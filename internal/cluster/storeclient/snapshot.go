@@ -3,6 +3,7 @@ package storeclient
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 
@@ -131,6 +132,11 @@ func (s Snapshot) Counter(ctx context.Context, key string) (*big.Int, error) {
 
 // Messages returns up to limit of a mailbox's messages, oldest first, after skipping some; and how many it holds in all.
 func (s Snapshot) Messages(ctx context.Context, mailbox string, skip, limit int) (messages [][]byte, total int, err error) {
+	return s.MessagesWithin(ctx, mailbox, skip, limit, math.MaxInt)
+}
+
+// MessagesWithin is Messages, and stops early after so many of the stores' pages.
+func (s Snapshot) MessagesWithin(ctx context.Context, mailbox string, skip, limit, pages int) (messages [][]byte, total int, err error) {
 	entries, err := s.lookup(ctx, pb.Space_MAILBOXES, []string{mailbox}, false)
 	if err != nil {
 		return nil, 0, err
@@ -139,7 +145,7 @@ func (s Snapshot) Messages(ctx context.Context, mailbox string, skip, limit int)
 	skip = min(max(skip, 0), total)
 	first := entries[0].Oldest + uint64(skip)
 	request := &pb.MessagesRequest{Tenant: s.Tenant, Version: s.Version, Mailbox: mailbox, First: first, End: first + uint64(min(max(limit, 0), total-skip))}
-	for request.First < request.End {
+	for ; request.First < request.End && pages > 0; pages-- {
 		shard := storeapi.ShardOf(pb.Space_MAILBOXES, mailbox, s.client.Shards())
 		reply, err := ask(ctx, s.client, storeapi.Messages, shard, request, func(reply *pb.MessagesReply) error {
 			if len(reply.Messages) == 0 {
