@@ -114,11 +114,13 @@ func TestOnlyAResentRequestRestartsARunWhoseGatewayIsLostToo(t *testing.T) {
 		_, err := at.Start(t.Context(), &api.RunSpec{Id: id, Command: []string{"sh", "-ec", script}})
 		c.must(err)
 	}
+	c.kill(gateways[1]) // or it would be given a copy of each request
 	for _, id := range []string{"resent", "forsaken"} {
 		start(first, id, restartingAgent)
 		c.awaitOutput(id, "attempt 1")
 	}
 	c.kill(gateways[0])
+	c.ok("node", "start", gateways[1].Name)
 	start(second, "resent", restartingAgent)
 	start(second, "forsaken", "touch usurper")
 	c.kill(c.withRole("worker")...)

@@ -65,6 +65,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [shards-out-of-reach](shards-out-of-reach.md) | How do runs go on while others wait for a shard? |
 | [sparse-windows](sparse-windows.md) | What do agents that refresh need in order to keep their shares when few commits land? |
 | [short-shares-on-idle-cores](short-shares-on-idle-cores.md) | Why do the audit's sleepers, and agents that refresh, miss their shares while cores are idle? |
+| [what-up-means](what-up-means.md) | How is a node found to be stalled when only others can see it? |
 | [one-record-of-health](one-record-of-health.md) | What do the failover loops share, and why did some runs wait 2.5 s after a zone was lost? |
 | [losing-a-zone](losing-a-zone.md) | What does the loss of a zone cost, and what keeps repair from crowding out commits? |
 | [many-stores](many-stores.md) | Why does a run cost more with more stores? |

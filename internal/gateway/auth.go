@@ -159,6 +159,9 @@ func (g *gateway) authenticate(r *http.Request) (*caller, error) {
 			return who, nil
 		}
 	}
+	if err := g.checkServes(); err != nil {
+		return nil, err
+	}
 	return g.refresh(r.Context(), token)
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -38,12 +37,8 @@ var (
 	}
 )
 
-const (
-	// handOffWait is how long a gateway that is stopping waits for the leader to hear that it schedules no more.
-	handOffWait = time.Second
-	// maxListedQueued bounds a listing of the runs in one tenant's queue, each of which may take a read.
-	maxListedQueued = 1000
-)
+// maxListedQueued bounds a listing of the runs in one tenant's queue, each of which may take a read.
+const maxListedQueued = 1000
 
 // serveQueue schedules this gateway's tenants until stop ends.
 func (g *gateway) serveQueue(stop context.Context) {
@@ -63,24 +58,6 @@ func (g *gateway) serveQueue(stop context.Context) {
 		return changed, g.queue.Announced(ctx, queue.Place{Tenant: changed.Tenant, Campaign: changed.Campaign})
 	})
 	go g.queue.Serve()
-}
-
-// handOffQueues lets other gateways take over at once, instead of when this one's lease runs out.
-func (g *gateway) handOffQueues() {
-	isSelf := func(n *pb.Node) bool { return n.Name == g.node.Name }
-	timeout := time.After(handOffWait)
-	for len(g.queue.Tenants()) > 0 {
-		changed := g.link.Changed()
-		if !slices.ContainsFunc(g.currentRoster().schedulers, isSelf) {
-			return
-		}
-		g.link.Poke()
-		select {
-		case <-changed:
-		case <-timeout:
-			return
-		}
-	}
 }
 
 // fromQueue gives an error of package queue its public meaning. Whatever does not blame the request is passing.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type execution struct {
 	// The same, for other threads, while its answer is awaited.
 	executing atomic.Pointer[rpc.Client]
 	restarts  failover.Backoff
+	// The workers that have turned its restart away, since it last ran out of others.
+	declined []string
 	// Set if the gateway refused the request itself.
 	doubt *doubt
 	// The result has all of the run's output.
@@ -153,8 +156,10 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 
 func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 	e.Finder, e.Sender = e.gateway.Finder, e
+	e.gateway.attached.Store(e, dispatch.Kept(&e.Request))
+	defer e.gateway.attached.Delete(e)
 	answer, err := e.Resolve(ctx)
-	if answer == (dispatch.Answer{}) && (err == nil || e.worker != nil) {
+	if answer == (dispatch.Answer{}) && (err == nil || e.worker != nil || e.SeenLive) {
 		e.standBy()
 	}
 	switch id, executed := e.Request.Spec.Id, answer.Executed; {
@@ -213,11 +218,15 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 	g, tenant := e.gateway, e.Request.Spec.Tenant
 	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator}.NeedsSandbox(e.Request.Spec)
 	place := func() *worker {
-		return g.placer.placeAway(time.Now(), tenant, sandbox, request.LostWorker, full)
+		return g.placer.placeAway(time.Now(), tenant, sandbox, request.LostWorker, slices.Concat(full, e.declined))
 	}
 	target := place()
 	for soon := g.contact.soon(); target == nil; target = place() {
-		if !sleep.For(ctx, retryDelay) || soon.Err() != nil {
+		if len(e.declined) > 0 {
+			e.declined = nil
+		} else if err := g.checkNotReplaced(); err != nil {
+			return nil, err
+		} else if !sleep.For(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}
 	}

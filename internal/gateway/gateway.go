@@ -50,9 +50,15 @@ type gateway struct {
 	polls   pollPacer
 	queue   *queue.Service
 
+	self        atomic.Pointer[pb.Node]           // as the leader knows it
+	storesReach atomic.Int32                      // a storeclient.Reach
+	silences    atomic.Pointer[map[uint64]uint32] // see pb.Heartbeat
+
 	snapshots  SnapshotConverter
 	lifetime   context.Context
-	standingBy sync.Map // of standByKey to *keptRequest
+	standingBy sync.Map    // of standByKey to *keptRequest
+	attached   sync.Map    // of *execution to *pb.Execute: the requests whose callers wait
+	handedOver atomic.Bool // it has been drained, and others have all of those
 	reserved   reservedImports
 	ownRuns    sync.RWMutex // each holds it shared
 }
@@ -66,7 +72,8 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 	g.Finder = dispatch.Finder{Cluster: ports{g}}
 	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) {
 		beat.Ready, beat.PinnedVersion = g.ready.Load(), g.pins.oldest()
-		beat.Node.Schedules = stop.Err() == nil
+		beat.Node.Schedules, beat.KeepsRequests = stop.Err() == nil, !g.handedOver.Load()
+		g.reportReach(beat)
 	})
 	g.stores = storeclient.New(n.Peers, g.link.Config, cacheBytes)
 	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {
@@ -76,7 +83,9 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 	g.contact = keepContact(ctx, g.link)
 
 	go g.followUse(ctx)
-	go g.replaceLostCopies(stop)
+	go g.tendCopies()
+	go g.watchPeers(ctx)
+	go g.stores.WatchReach(ctx, func(reach storeclient.Reach) { g.storesReach.Store(int32(reach)) })
 	g.serveInvalidations(ctx)
 	g.serveQueue(stop)
 	g.takeOver(stop)
@@ -99,6 +108,9 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 	var previous *pb.Config
 	for {
 		changed, config := g.link.Changed(), g.link.Config()
+		if i := slices.IndexFunc(config.Nodes, func(known *pb.Node) bool { return known.Name == n.Name }); i >= 0 {
+			g.self.Store(config.Nodes[i])
+		}
 		g.placer.update(config)
 		g.queue.Changed()
 		g.dropDepartedWorkers(previous, config)
@@ -109,9 +121,9 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 		select {
 		case <-changed:
 		case <-stop.Done():
-			g.handOffQueues()
+			g.link.Leave() // others then take over its queues
 			g.finishOwnRuns()
-			g.handOverAll()
+			g.handOverAll(g.keepers())
 			return nil
 		}
 	}

@@ -51,12 +51,12 @@ func (g *gateway) fetchMove(ctx context.Context, request *pb.FetchMove) (*pb.Fet
 	return workerapi.FetchMove.Call(ctx, from, request)
 }
 
-// others returns the workers that answer and are not stopping, apart from the named one, in any order.
+// others returns the workers that answer, apart from the named one, in any order.
 func (p *placer) others(now time.Time, except string) []*worker {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	others := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
-		return !w.client.Available(now) || w.node.Stopping || w.name == except
+		return !w.client.Available(now) || w.name == except
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return others

@@ -41,6 +41,9 @@ func newPlacer(self string, peers *rpc.Pool) *placer {
 	return &placer{self: self, peers: peers, cursors: map[string]int{}}
 }
 
+// takesWork reports whether a node is up, sound and not on its way out.
+func takesWork(n *pb.Node) bool { return !n.Lost && !n.Draining && !n.Excluded && !n.Stopping }
+
 func (p *placer) update(config *pb.Config) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -60,7 +63,7 @@ func (p *placer) update(config *pb.Config) {
 		if n.Lost && wasUp[n.Name] {
 			p.peers.To(n.Address).Reset() // it may still answer pings, and its runs would wait there for ever
 		}
-		if n.Role != identity.Worker || n.Lost || n.Draining || n.Excluded {
+		if n.Role != identity.Worker || !takesWork(n) {
 			continue
 		}
 		if known[n.Name] == nil {

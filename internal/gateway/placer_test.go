@@ -25,3 +25,13 @@ func TestARestartGoesBackToItsLostWorkerOnlyIfThereIsNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppingWorkerIsOfferedNoRun(t *testing.T) {
+	peers := rpc.NewPool(&tls.Config{}, nil)
+	defer peers.Close()
+	p := newPlacer("gateway", peers)
+	p.update(&pb.Config{Nodes: []*pb.Node{{Name: "w", Role: identity.Worker, Stopping: true}}})
+	if p.place(time.Unix(1000, 0), "tenant", true) != nil {
+		t.Error("the run went to a worker that would turn it away")
+	}
+}

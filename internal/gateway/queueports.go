@@ -66,7 +66,7 @@ func (r *roster) indexForQueue() {
 		case n.Lost:
 		case n.Role == identity.Gateway && n.Schedules:
 			r.schedulers = append(r.schedulers, n)
-		case n.Role == identity.Worker && !n.Excluded && !n.Draining:
+		case n.Role == identity.Worker && takesWork(n):
 			r.window += min(perWorker+int(n.Cores), most)
 		}
 	}

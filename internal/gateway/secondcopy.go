@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -13,66 +14,134 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-const copyCheckPeriod = time.Second
+// Second copies
+//
+// A request whose caller has gone is at two gateways, as far apart as the cluster has any. So it outlives any one
+// process, machine or zone, wherever its run is by then. Each of the two replaces the other when that one goes.
+
+const (
+	copyCheckPeriod  = time.Second
+	handOverPatience = time.Second
+)
 
 // A keptRequest lets a run start again once its caller has gone.
 type keptRequest struct {
-	request *pb.Execute
-	// needsCopy says that this gateway could be lost together with the run's worker, as far as it knows.
-	needsCopy bool
-	copyAt    atomic.Uint64 // the incarnation of another gateway that has the request, or 0
+	request  *pb.Execute
+	placedOn string        // the address of the worker that was given it, if that is known
+	copyAt   atomic.Uint64 // the incarnation of another gateway that has the request, or 0
 }
 
-// failTogether reports whether the loss of one zone or machine would take both nodes.
-func failTogether(a, b *pb.Node) bool {
-	if a.Zone != "" && b.Zone != "" {
-		return a.Zone == b.Zone
+// A safety is how well a copy at one gateway guards against the loss of another. Higher is better.
+type safety int
+
+const (
+	unreliable safety = iota
+	otherProcess
+	otherMachine
+	otherZone
+)
+
+func safetyOf(keeper, self *pb.Node) safety {
+	switch {
+	case !takesWork(keeper):
+		return unreliable
+	case keeper.Zone != self.Zone && keeper.Zone != "" && self.Zone != "":
+		return otherZone
+	case pb.Machine(keeper.Address) != pb.Machine(self.Address):
+		return otherMachine
 	}
-	return pb.Machine(a.Address) == pb.Machine(b.Address)
+	return otherProcess
 }
 
-func (g *gateway) self() *pb.Node {
-	return &pb.Node{Address: g.node.Settings.Address, Zone: g.node.Settings.Zone}
+// A keeper is another gateway.
+type keeper struct {
+	*pb.Node
+	safety safety
 }
 
-// safeKeepers returns the gateways that would outlive this one's zone or machine, in random order.
-func (g *gateway) safeKeepers() (keepers []*pb.Node) {
-	self := g.self()
-	for _, node := range g.link.Config().GetNodes() {
-		if node.Role == identity.Gateway && !node.Lost && !failTogether(node, self) {
-			keepers = slices.Insert(keepers, rand.IntN(len(keepers)+1), node)
+// rankKeepers returns the other gateways, safest first, and otherwise in random order.
+func rankKeepers(nodes []*pb.Node, self *pb.Node) (keepers []keeper) {
+	for _, node := range nodes {
+		if node.Role == identity.Gateway && node.Name != self.Name {
+			keepers = slices.Insert(keepers, rand.IntN(len(keepers)+1), keeper{node, safetyOf(node, self)})
 		}
 	}
+	slices.SortStableFunc(keepers, func(a, b keeper) int { return cmp.Compare(b.safety, a.safety) })
 	return keepers
 }
 
-// giveCopy gives a request to the first of the keepers that takes it, and returns them without those that did not.
-func (g *gateway) giveCopy(kept *keptRequest, keepers []*pb.Node) []*pb.Node {
-	request := dispatch.Kept(kept.request)
-	request.AlsoKeptBy = g.link.Heard().Incarnation
-	for len(keepers) > 0 && g.give(keepers[0], request) != nil {
-		keepers = keepers[1:]
+func (g *gateway) keepers() []keeper {
+	settings := &g.node.Settings
+	return rankKeepers(g.link.Config().GetNodes(), &pb.Node{Name: settings.Name, Address: settings.Address, Zone: settings.Zone})
+}
+
+// saferThan returns those of some ranked keepers that are better than the one with this incarnation, and reliable.
+func saferThan(incarnation uint64, keepers []keeper) []keeper {
+	present := unreliable
+	if i := slices.IndexFunc(keepers, func(k keeper) bool { return k.Incarnation == incarnation }); i >= 0 {
+		present = keepers[i].safety
 	}
-	if len(keepers) > 0 {
-		kept.copyAt.Store(keepers[0].Incarnation)
+	if i := slices.IndexFunc(keepers, func(k keeper) bool { return k.safety <= present }); i >= 0 {
+		return keepers[:i]
 	}
 	return keepers
 }
 
-// replaceLostCopies gives out each request whose second copy was never made, or went with its gateway.
-func (g *gateway) replaceLostCopies(stop context.Context) {
-	for sleep.For(stop, copyCheckPeriod) {
-		live := g.safeKeepers()
-		willing := live
+// giveCopy gives a request to the first of the keepers that takes it, and reports whether one did.
+// It passes over those that have failed to take one, and been silent since.
+func (g *gateway) giveCopy(kept *keptRequest, keepers []keeper) bool {
+	return slices.ContainsFunc(keepers, func(to keeper) bool {
+		client := g.node.Peers.To(to.Address)
+		if client.Health.Suspected() && client.Silent() {
+			return false
+		}
+		request := dispatch.Kept(kept.request)
+		request.AlsoKeptBy, request.PlacedOn = g.link.Heard().Incarnation, kept.placedOn
+		ctx, cancel := context.WithTimeout(g.lifetime, handOverPatience)
+		defer cancel()
+		if _, err := handOver.Call(ctx, client, request); err != nil {
+			client.Health.Failed(time.Now())
+			return false
+		}
+		client.Health.Recovered()
+		kept.copyAt.Store(to.Incarnation)
+		return true
+	})
+}
+
+// tendCopies gives out each request whose second copy was never made, is going with its gateway, or could be safer.
+// Once the gateway is drained, it hands them all over.
+func (g *gateway) tendCopies() {
+	for sleep.For(g.lifetime, copyCheckPeriod) {
+		keepers := g.keepers()
 		for _, value := range g.standingBy.Range {
-			if len(willing) == 0 {
-				break
-			}
 			kept := value.(*keptRequest)
-			hasCopy := func(keeper *pb.Node) bool { return keeper.Incarnation == kept.copyAt.Load() }
-			if kept.needsCopy && !slices.ContainsFunc(live, hasCopy) {
-				willing = g.giveCopy(kept, willing)
-			}
+			g.giveCopy(kept, saferThan(kept.copyAt.Load(), keepers))
+		}
+		if g.self.Load().GetDraining() && !g.handedOver.Load() {
+			g.handedOver.Store(g.handOverAll(saferThan(0, keepers)))
 		}
 	}
+}
+
+// handOverAll passes on every request, so that an orderly exit costs no run its restart. It reports whether all were taken.
+// That includes those whose callers still wait, since not every caller sends again.
+func (g *gateway) handOverAll(keepers []keeper) bool {
+	for _, to := range keepers {
+		g.node.Peers.To(to.Address).Health.Recovered() // it may only just have come back
+	}
+	all := true
+	for e, request := range g.attached.Range {
+		kept := &keptRequest{request: dispatch.Kept(request.(*pb.Execute))}
+		if worker := e.(*execution).executing.Load(); worker != nil {
+			kept.placedOn = worker.Address()
+		}
+		if kept.request.Digest = dispatch.Digest(kept.request); kept.request.Digest != 0 {
+			all = g.giveCopy(kept, keepers) && all
+		}
+	}
+	for _, kept := range g.standingBy.Range {
+		all = g.giveCopy(kept.(*keptRequest), keepers) && all
+	}
+	return all
 }

@@ -20,7 +20,6 @@ const (
 	longestRestartDelay = 4 * time.Second
 	// latestAcceptance is how long a silent worker keeps its lease. An orphan waits for longer than that.
 	latestAcceptance = 10 * time.Second
-	handOverPatience = time.Second
 )
 
 // A standByKey names a request that the gateway keeps.
@@ -35,7 +34,7 @@ var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_ov
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
 	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
-		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), needsCopy: true}
+		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), placedOn: request.PlacedOn}
 		kept.copyAt.Store(request.AlsoKeptBy)
 		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, kept.request).keep(kept)
 		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
@@ -49,36 +48,17 @@ func (g *gateway) keeper(who *caller, finder dispatch.Finder, request *pb.Execut
 	return e
 }
 
-// handOverAll passes on the requests that the gateway keeps, so that an orderly stop costs no run its restart.
-func (g *gateway) handOverAll() {
-	peers := slices.DeleteFunc(slices.Clone(g.link.Config().GetNodes()), func(peer *pb.Node) bool {
-		return peer.Role != identity.Gateway || peer.Name == g.node.Name || peer.Lost
-	})
-	for _, kept := range g.standingBy.Range {
-		for len(peers) > 0 && g.give(peers[0], kept.(*keptRequest).request) != nil {
-			peers = peers[1:]
-		}
-	}
-}
-
-func (g *gateway) give(to *pb.Node, request *pb.Execute) error {
-	ctx, cancel := context.WithTimeout(g.lifetime, handOverPatience)
-	defer cancel()
-	_, err := handOver.Call(ctx, g.node.Peers.To(to.Address), request)
-	return err
-}
-
 // standBy keeps a request whose caller no longer waits, until its run can need no restart.
-// If the request needs a second copy, another gateway has it on return, or none would take it.
+// Another gateway has a copy on return, or none would take one.
 func (e *execution) standBy() {
 	if e.Request.Digest == 0 {
 		return
 	}
 	g, kept := e.gateway, &keptRequest{request: dispatch.Kept(&e.Request)}
-	kept.needsCopy = e.worker != nil && failTogether(g.self(), e.worker.node)
-	if kept.needsCopy {
-		g.giveCopy(kept, g.safeKeepers())
+	if e.worker != nil {
+		kept.placedOn = e.worker.node.Address
 	}
+	g.giveCopy(kept, g.keepers())
 	e.keep(kept)
 }
 
@@ -92,8 +72,9 @@ func (e *execution) keep(kept *keptRequest) {
 		defer g.metrics.kept.Dec()
 		defer g.standingBy.Delete(key)
 		// Waiting at the worker costs one call, where the leader would have to be asked every few seconds.
-		if e.worker != nil {
-			if ended, _ := workerapi.Await.Call(g.lifetime, e.worker.client, &pb.Await{Run: key.id}); ended.GetStatus() == pb.Response_ENDED {
+		if slices.ContainsFunc(g.link.Config().Nodes, func(n *pb.Node) bool { return n.Address == kept.placedOn && !n.Lost }) {
+			ended, _ := workerapi.Await.Call(g.lifetime, g.node.Peers.To(kept.placedOn), &pb.Await{Run: key.id})
+			if ended.GetStatus() == pb.Response_ENDED {
 				return
 			}
 		}
@@ -124,6 +105,9 @@ func (e *execution) sendAgain(ctx context.Context, request *pb.Execute) (*pb.Exe
 func (e *execution) sendRestart(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
 	executed, err := e.send(ctx, request)
 	if executed.GetReceipt() == nil {
+		if err == nil {
+			e.declined = append(e.declined, e.worker.name)
+		}
 		sleep.For(ctx, e.restarts.Next(nil, standByDelay, longestRestartDelay))
 	}
 	return executed, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -55,6 +56,7 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 			Note:   cmp.Or(n.Stall, beat.GetNote()), CpuUs: beat.GetCpuUs(), DiskLow: beat.GetDiskLow(), Zone: n.Zone,
 		})
 	}
+	g.markExited(ctx, status.Nodes)
 	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
 		return cmp.Or(slices.Index(identity.Roles, a.Role)-slices.Index(identity.Roles, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
 	})
@@ -64,14 +66,27 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 	return status, nil
 }
 
+// markExited corrects the state of the nodes that have died since their last heartbeat.
+func (g *gateway) markExited(ctx context.Context, nodes []*api.NodeStatus) {
+	var knocks sync.WaitGroup
+	for _, n := range nodes {
+		knocks.Go(func() {
+			if n.State == "up" && n.Name != g.node.Name && g.node.Peers.To(n.Address).Gone(ctx) {
+				n.State, n.Note = "unknown", "its process does not answer"
+			}
+		})
+	}
+	knocks.Wait()
+}
+
 func nodeState(n *pb.Node, beat *pb.Heartbeat) string {
 	switch {
 	case n.Lost:
 		return "down"
+	case n.Stopping || beat.GetStopping():
+		return "stopping"
 	case beat == nil:
 		return "unknown"
-	case beat.Stopping:
-		return "stopping"
 	case n.Stall != "":
 		return "stalled"
 	case n.Draining:

@@ -78,6 +78,7 @@ func Open(config Config) (*Core, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	group.SetPrepared(false)
+	config.Ledger.Group = group
 	return &Core{config: config, log: log, group: group}, nil
 }
 

@@ -35,6 +35,7 @@ type process struct {
 	lastHeartbeat atomic.Pointer[consensus.Envelope]
 
 	node    *node.Node
+	link    *leaderclient.Link
 	disk    *disk.Patient
 	core    *Core
 	metrics metrics
@@ -81,7 +82,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 	logfeed.Feed.Handle(n.Server, p.serveFeed)
 	Group.Handle(n.Server, p.serveGroup)
 	p.servePeers()
-	leaderclient.Forward.HandleAsync(n.Server, leaderclient.Start(p.ctx, n, p.report).Forward)
+	p.link = leaderclient.Start(p.ctx, n, p.report)
+	leaderclient.Forward.HandleAsync(n.Server, p.link.Forward)
 	if err := n.Listen(); err != nil {
 		return err
 	}
@@ -308,6 +310,7 @@ func (p *process) report(beat *pb.Heartbeat) {
 // handOver stops the process once another sequencer leads, or none can.
 func (p *process) handOver() {
 	defer p.stop(nil)
+	defer p.link.Leave()
 	for deadline := time.Now().Add(handOverWait); time.Now().Before(deadline); time.Sleep(consensus.TickInterval) {
 		if resigned, err := ask(p, p.core.group.Resign); resigned || err != nil {
 			return

@@ -72,8 +72,10 @@ type server struct {
 	trouble    atomic.Pointer[trouble]
 }
 
-// Serve runs a store until ctx ends.
-func Serve(ctx context.Context, n *node.Node) error {
+// Serve runs a store until stop ends.
+func Serve(stop context.Context, n *node.Node) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
 	s := &server{node: n, incarnation: n.Incarnation, disk: disk.NewPatient(ctx, vfs.Default, n.Log), shards: make([]standing, n.Settings.Shards)}
 	defer s.disk.Release()
 	s.metrics = newMetrics(s)
@@ -84,6 +86,10 @@ func Serve(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	s.link.Store(leaderclient.Start(ctx, n, s.report))
+	defer context.AfterFunc(stop, func() {
+		s.link.Load().Leave()
+		cancel()
+	})()
 	for ctx.Err() == nil {
 		err := s.run(ctx)
 		if errors.Is(err, replica.ErrDamagedRows) {

@@ -135,7 +135,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.stopping = true
 	n.Log.Info("stopping once the live runs have ended", "runs", len(w.runs))
 	w.mu.Unlock()
-	w.link.Poke()
+	w.link.Leave()
 	w.live.Wait()
 	return nil
 }
@@ -162,10 +162,7 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	if err := w.runner.Unusable(); err != nil {
 		beat.Problem = "it cannot make sandboxes: " + err.Error()
 	}
-	reach := storeclient.Reach(w.reach.Load())
-	if beat.InDoubt = reach == storeclient.InDoubt; reach == storeclient.CutOff {
-		beat.Problem = "it cannot reach a majority of some shard's stores, though they are up"
-	}
+	storeclient.Reach(w.reach.Load()).Report(beat)
 	select {
 	case <-serving:
 	default:

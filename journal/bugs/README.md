@@ -606,3 +606,16 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A test's stalled import missed its broken connection](stalled-import-misses-a-broken-link.md) | other | fixed |
 | [A whiteout under a lower layer's link was ignored](whiteout-under-a-lower-link-is-ignored.md) | queue | fixed |
 | [A few typed calls got their worker killed](entries-eat-the-worker.md) | memory | fixed |
+| [A receipt left out the loss that killed its run](receipt-omits-the-last-lost-worker.md) | core | fixed |
+| [A resent run lost its restart](resent-run-loses-its-restart.md) | core | fixed |
+| [A detached run's request had one copy](detached-run-has-one-copy.md) | health | fixed |
+| [A follower that acknowledged nothing was `up`](mute-follower-is-up.md) | health | fixed |
+| [A gateway with no stores kept its clients](gateway-without-stores-keeps-clients.md) | health | fixed |
+| [A node that had exited was still `up`](exited-node-is-still-up.md) | health | fixed |
+| [A pause ended a drain](pause-ends-a-drain.md) | health | fixed |
+| [A removed gateway took its runs' restarts along](retired-gateway-takes-restarts.md) | health | fixed |
+| [A restart was offered only to stopping workers](restart-goes-only-to-stopping-workers.md) | health | fixed |
+| [A run that had restarted died with its zone](moved-run-dies-with-its-zone.md) | health | fixed |
+| [No worker could join without the first sequencer's zone](lost-zone-stops-joins.md) | health | fixed |
+| [`node zone` put most sequencers in one zone](zone-holds-the-sequencers-majority.md) | health | fixed |
+| [A gateway that was cut off kept its queues](cut-off-scheduler-keeps-the-queue.md) | queue | fixed |

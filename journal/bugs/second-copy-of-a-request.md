@@ -11,4 +11,4 @@
 - **Cost.** A detached run whose worker is in its gateway's zone waits for one more call. That takes a second if the other gateway hangs, until its lease ends.
 - **Test.** `TestDetachedRunsOutliveTheZoneOfTheirGatewayAndWorker`.
 
-A gateway outside the worker's zone keeps the only copy. A crash of that gateway, and then the loss of the worker, still kills the run.
+A gateway outside the worker's zone still kept the only copy, until [a later fix](detached-run-has-one-copy.md).

@@ -6,6 +6,6 @@
 
 **Cause.** The kill fails while a worker cannot be asked, and the client tried again without end.
 
-**Fix.** No change was aimed at it. It began to pass with [the client's patience](client-never-gives-up.md), by reading. The worker is still shown as `up`.
+**Fix.** No change was aimed at it. It began to pass with [the client's patience](client-never-gives-up.md), by reading. Such a worker is now [shown as stalled](../what-up-means.md).
 
-**Test.** `faults/health/unreachable-worker-hangs-kill.sh`.
+**Test.** `faults/health/unreachable-worker-hangs-kill.sh` and `faults/health/unreachable-worker-is-up.sh`.

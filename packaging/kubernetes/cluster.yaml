@@ -14,7 +14,7 @@ metadata:
   name: sequencer
 spec:
   serviceName: branchyard
-  replicas: 3
+  replicas: 5
   ordinals: {start: 1}
   podManagementPolicy: Parallel
   # To upgrade, delete one pod at a time, and wait until its node is up in `branchyard status`.
@@ -60,6 +60,8 @@ spec:
               - {key: sequencer-1.json, path: sequencer-1.json}
               - {key: sequencer-2.json, path: sequencer-2.json}
               - {key: sequencer-3.json, path: sequencer-3.json}
+              - {key: sequencer-4.json, path: sequencer-4.json}
+              - {key: sequencer-5.json, path: sequencer-5.json}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

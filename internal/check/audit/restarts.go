@@ -18,13 +18,13 @@ var partialFaults = []string{"half-cut", "loss"}
 // is told to stop may give a run more restarts, but such a fault is gentle, and must cost no run of the audit's.
 func (c *checker) checkRestart(r *run) {
 	receipt := r.receipt
-	restarted := receipt.LostWorker != ""
+	restarted, outlived := receipt.LostWorker != "", lossesOutlived(receipt)
 	switch {
-	case receipt.LostWorkers > 1:
-		c.fail("3 restart", "%s outlived %d workers: %v", r.id, receipt.LostWorkers, receipt)
-	case restarted && receipt.LostWorkers == 0:
+	case outlived > 1:
+		c.fail("3 restart", "%s outlived %d workers: %v", r.id, outlived, receipt)
+	case restarted && outlived == 0:
 		c.fail("3 restart", "%s started again, and counts no lost worker: %v", r.id, receipt)
-	case !restarted && receipt.LostWorkers > 0 && receipt.Outcome != api.Killed:
+	case !restarted && outlived > 0 && receipt.Outcome != api.Killed:
 		c.fail("3 restart", "%s lost its worker, did not start again, and was not killed: %v", r.id, receipt)
 	case restarted && r.job.Label == "open":
 		c.fail("3 restart", "%s is an open branch, and started again: %v", r.id, receipt)
@@ -32,9 +32,17 @@ func (c *checker) checkRestart(r *run) {
 	if restarted {
 		c.counts["runs that started again"]++
 		c.checkLoss(r, receipt.LostWorker)
-	} else if receipt.LostWorkers > 0 {
+	} else if outlived > 0 {
 		c.checkLoss(r, receipt.Worker)
 	}
+}
+
+// lossesOutlived counts the workers that a run lost and then waited to start again. It leaves out a loss that killed it at once.
+func lossesOutlived(receipt *api.Receipt) uint32 {
+	if receipt.Reason == api.ReasonWorkerLost && !strings.Contains(receipt.Detail, "no worker started the run again") {
+		return max(receipt.LostWorkers, 1) - 1
+	}
+	return receipt.LostWorkers
 }
 
 // checkLoss looks for a fault that explains why a run lost a worker.
@@ -63,7 +71,7 @@ func (c *checker) checkInterruptions(r *run) {
 		}
 	}
 	allowed := uint32(outage / time.Second)
-	if r.receipt.LostWorkers == 0 && c.struck(r, r.receipt.Worker) {
+	if lossesOutlived(r.receipt) == 0 && c.struck(r, r.receipt.Worker) {
 		allowed++
 	}
 	if r.receipt.Interruptions > allowed || r.job.Label == "open" || r.job.Label == "hasty" {

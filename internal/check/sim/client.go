@@ -133,7 +133,8 @@ func (s *simulation) record(record *checker.Record, r *api.Receipt) {
 	record.EndedUs, record.Outcome, record.Reason, record.Detail, record.ExitCode = s.Elapsed().Microseconds(), r.Outcome, r.Reason, r.Detail, r.ExitCode
 	record.Attempts, record.ConflictAborts, record.Fork, record.Version, record.ReceiptHash = r.Attempts, r.ConflictAborts, r.Fork, r.Version, hashReceipt(r)
 	record.Interruptions, record.LostWorker = r.Interruptions, r.LostWorker
-	if r.LostWorkers > 0 && r.LostWorker == "" { // it ended before it could start again
+	killedAtOnce := r.Reason == api.ReasonWorkerLost && !strings.Contains(r.Detail, "no worker started the run again")
+	if r.LostWorkers > 0 && r.LostWorker == "" && !killedAtOnce { // it ended before it could start again
 		record.LostWorker = r.Worker
 	}
 	// Campaigns and tools judge the reasons that only they can have.

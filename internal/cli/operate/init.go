@@ -54,6 +54,7 @@ No machine may hold a majority of the sequencers, unless it is the only one. Nor
 			if err := identity.Exclusively(dir, func() error { return identity.Create(cluster) }); err != nil {
 				return err
 			}
+			warnOfVitalZone(command.ErrOrStderr(), cluster)
 			return cli.Report(command, map[string]any{"dir": dir, "nodes": cluster.Members}, func(out io.Writer) {
 				cli.Row(out, "NODE", "ZONE", "ADDRESS", "HTTP", "FILE")
 				for _, member := range cluster.Members {

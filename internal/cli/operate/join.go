@@ -83,7 +83,7 @@ type joining struct {
 func (j *joining) bind(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&j.gateways, "join", nil, "serve as a worker of the cluster that has these gateways, with no file")
 	flags.StringVar(&j.token, "token", "", "with --join: a token from `node token` (default: BRANCHYARD_JOIN_TOKEN)")
-	flags.StringVar(&j.host, "host", "", "with --join: where gateways reach this machine (default: its address toward them)")
+	flags.StringVar(&j.host, "host", "", "with --join: where gateways reach this machine (default: its address toward the sequencers)")
 	flags.Uint16Var(&j.port, "port", 0, "with --join: the port for other nodes; HTTP takes the next (default: free ones)")
 	flags.StringVar(&j.zone, "zone", "", "with --join: this machine's zone")
 }
@@ -165,18 +165,28 @@ func keyIn(dir string) (string, error) {
 }
 
 func (j *joining) chooseAddresses(settings *identity.Settings) error {
-	host := j.host
-	if host == "" {
-		route, err := net.Dial("udp", settings.Sequencers[0].Address) // which sends nothing
-		if err != nil {
-			return fmt.Errorf("give --host, since no route leads to the cluster: %w", err)
-		}
-		defer route.Close()
-		host, _, _ = net.SplitHostPort(route.LocalAddr().String())
+	host, err := j.ownHost(settings.Sequencers)
+	if err != nil {
+		return err
 	}
 	httpPort := 0
 	if j.port > 0 {
 		httpPort = int(j.port) + 1
 	}
 	return node.Bind(settings, host, int(j.port), httpPort)
+}
+
+// ownHost returns the host that was given, or else this machine's address toward the first sequencer to which it has a route.
+func (j *joining) ownHost(sequencers []identity.Member) (host string, err error) {
+	if j.host != "" {
+		return j.host, nil
+	}
+	for _, sequencer := range sequencers {
+		var route net.Conn
+		if route, err = net.Dial("udp", sequencer.Address); err == nil { // which sends nothing
+			host, _, err = net.SplitHostPort(route.LocalAddr().String())
+			return host, errors.Join(err, route.Close())
+		}
+	}
+	return "", fmt.Errorf("give --host, since no route leads to the cluster: %w", err)
 }

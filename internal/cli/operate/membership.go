@@ -51,6 +51,7 @@ func newNodeAdd() *cobra.Command {
 		Long: `Add a node. A local cluster starts it at once. For a cluster from init, name its host, copy the
 new file there and run "branchyard serve". A new store takes over its part of the shards by itself.
 A sequencer is refused if its machine, or its zone of three or more, would then hold a majority of them.
+So is the first store of a third zone, while one zone holds that majority.
 In a local cluster with zones, the node goes to the zone that has the fewest of its role.`,
 		Example: "  branchyard node add worker\n  branchyard node add store s4@east",
 		Args:    cobra.RangeArgs(1, 2),
@@ -88,6 +89,7 @@ func addRemote(c cli.Call, cluster *identity.Cluster) (member identity.Member, e
 	}); err != nil {
 		return member, err
 	}
+	warnOfVitalZone(c.ErrOrStderr(), cluster)
 	if member.Role == identity.Sequencer {
 		fmt.Fprintf(c.ErrOrStderr(), "waiting for %s: serve %s on its machine, without --bootstrap\n", member.Name, cluster.SettingsPath(member.Name))
 	}
@@ -234,6 +236,7 @@ func removeNode(c cli.Call) error {
 	return cluster.Edit(func() error {
 		cluster.Members = slices.DeleteFunc(cluster.Members, func(m identity.Member) bool { return m.Name == member.Name })
 		cluster.Retired = append(cluster.Retired, member.Name)
+		warnOfVitalZone(c.ErrOrStderr(), cluster)
 		return nil
 	})
 }

@@ -54,6 +54,9 @@ func (c *Cluster) CheckPlace(m Member) error {
 	if m.Role == Store && m.Zone == "" && slices.ContainsFunc(c.WithRole(Store), inZone) {
 		return fmt.Errorf("other stores have zones, so the one on %s needs one too: write %[1]s@ZONE", m.Machine())
 	}
+	if stores := c.WithRole(Store); m.Role == Store && len(distinct(stores, Member.zone)) == SafeZones && len(c.placedWith(m, Member.zone)) == 1 {
+		return c.CheckZones() // with this store the shards would outlive a zone, and so should the log
+	}
 	if m.Role != Sequencer {
 		return nil
 	}
@@ -68,15 +71,43 @@ func (c *Cluster) CheckPlace(m Member) error {
 	return c.checkMinority(m, "zone", Member.zone)
 }
 
-// checkMinority refuses a sequencer whose machine or zone holds a majority of them.
-func (c *Cluster) checkMinority(sequencer Member, kind string, place func(Member) string) error {
-	var together []string
+// CheckZones says which zone of three or more holds a majority of the sequencers, if one does.
+func (c *Cluster) CheckZones() error {
+	if sequencer, found := c.inVitalZone(); found {
+		return c.checkMinority(sequencer, "zone", Member.zone)
+	}
+	return nil
+}
+
+// VitalZone returns a zone of three or more without which the sequencers would have no majority, or "".
+func (c *Cluster) VitalZone() string {
+	sequencer, _ := c.inVitalZone()
+	return sequencer.Zone
+}
+
+func (c *Cluster) inVitalZone() (sequencer Member, found bool) {
 	all := c.WithRole(Sequencer)
-	for _, other := range all {
-		if place(other) == place(sequencer) {
-			together = append(together, other.Name)
+	for _, m := range all {
+		if m.Zone != "" && len(c.Zones()) >= SafeZones && 2*len(c.placedWith(m, Member.zone)) >= len(all) {
+			return m, true
 		}
 	}
+	return Member{}, false
+}
+
+// placedWith names the members of a role that share one's machine or zone, with that one.
+func (c *Cluster) placedWith(m Member, place func(Member) string) (names []string) {
+	for _, other := range c.WithRole(m.Role) {
+		if place(other) == place(m) {
+			names = append(names, other.Name)
+		}
+	}
+	return names
+}
+
+// checkMinority refuses a sequencer whose machine or zone holds a majority of them.
+func (c *Cluster) checkMinority(sequencer Member, kind string, place func(Member) string) error {
+	together, all := c.placedWith(sequencer, place), c.WithRole(Sequencer)
 	if len(together) <= len(all)/2 {
 		return nil
 	}

@@ -24,6 +24,8 @@ const (
 	startingPeriod   = 5 * time.Second
 	// heartbeatTimeout bounds one try, so that what a heartbeat reports is never very old.
 	heartbeatTimeout = 2 * time.Second
+	// leavePatience is how long a node that stops waits for the leader to hear of it. That outlasts an election.
+	leavePatience = time.Second
 )
 
 // A lease is one registration with the leader.
@@ -94,6 +96,17 @@ func (l *Link) Poke() {
 	}
 }
 
+// Leave tells the leader that the node is stopping, so that nobody counts on it for the rest of its lease.
+// If a leader answers soon, Config is as new as that answer.
+func (l *Link) Leave() {
+	l.node.Stopping.Store(true)
+	l.Poke()
+	select {
+	case <-l.left:
+	case <-time.After(leavePatience):
+	}
+}
+
 func (l *Link) beat(ctx context.Context) {
 	var slack time.Duration
 	for started := time.Now(); ctx.Err() == nil; {
@@ -126,8 +139,8 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 	beat.Node.Joined, beat.Node.Generation, beat.Node.KnowsTrust = settings.Joined, l.node.Generation, true
 	beat.Node.Release = upgrade.This
 	l.configs.Describe(beat)
-	l.report(beat)
 	beat.Stopping = l.node.Stopping.Load()
+	l.report(beat)
 	l.registration.Claim(beat)
 	beat.WholeUse = l.told == nil
 	beat.Use = slices.DeleteFunc(beat.Use, func(use *pb.TenantUse) bool { return use.CpuUs == l.told[use.Tenant] })
@@ -172,6 +185,9 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 		close(current.granted)
 	}
 	l.node.SetHealth(node.Health{Ready: beat.Ready, Note: beat.Note, Stall: cmp.Or(beat.Problem, response.Stall)})
+	if beat.Stopping {
+		l.closeLeft.Do(func() { close(l.left) })
+	}
 	return beat.Ready
 }
 

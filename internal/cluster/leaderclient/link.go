@@ -36,6 +36,9 @@ type Link struct {
 	done   <-chan struct{}
 	report func(*pb.Heartbeat)
 	poke   chan struct{}
+	// left is closed once the leader has heard that the node is stopping.
+	left      chan struct{}
+	closeLeft sync.Once
 
 	heard  atomic.Pointer[Heard]
 	target atomic.Pointer[route]
@@ -86,6 +89,7 @@ type view struct {
 // A store's report also sets its incarnation.
 func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link {
 	l := &Link{node: n, done: ctx.Done(), report: report, poke: make(chan struct{}, 1), lease: newLease(n.Incarnation)}
+	l.left = make(chan struct{})
 	l.view.Store(&view{&pb.Config{}, make(chan struct{})})
 	l.use.Store(new([]*pb.TenantUse))
 	l.target.Store(&route{Client: n.Peers.To(n.Settings.Sequencers[0].Address), leader: n.Settings.Sequencers[0].Address})

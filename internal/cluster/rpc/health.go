@@ -1,6 +1,11 @@
 package rpc
 
-import "time"
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+)
 
 // SilenceLimit is how long calls may wait without a sign of life before callers turn to other nodes.
 const SilenceLimit = 3 * tick
@@ -10,6 +15,31 @@ func (c *Client) Silent() bool { return c.Silence() >= SilenceLimit }
 
 // Available reports whether the node answers, and has not just failed some caller in this process.
 func (c *Client) Available(now time.Time) bool { return !c.Health.CoolingDown(now) && !c.Silent() }
+
+// Watch has the node probed once, though no call waits on it, so that Silent is true of an idle one too.
+func (c *Client) Watch() {
+	if s, _, err := c.begin(nil); err == nil {
+		s.out.sent.Store(true)
+	}
+}
+
+// knock is served by nobody, so any live node answers it with an error.
+var knock = Method[text, text]{Name: "knock"}
+
+// Gone reports whether the node's machine says that no process listens at its address.
+func (c *Client) Gone(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, SilenceLimit)
+	defer cancel()
+	c.mutex.Lock()
+	connected, redial := c.session != nil && c.failure == nil, time.Until(c.failedAt.Add(redialDelay))
+	c.mutex.Unlock()
+	if connected {
+		return false
+	}
+	time.Sleep(redial) // or the call would only repeat the last failure
+	_, err := knock.Call(ctx, c, new(text))
+	return errors.Is(err, syscall.ECONNREFUSED)
+}
 
 // A cohort is the calls of FailFast methods that began between two ticks at which the node had been heard.
 // Closing it fails them.

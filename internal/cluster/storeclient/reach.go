@@ -31,6 +31,13 @@ const (
 	CutOff
 )
 
+// Report adds the reach to a heartbeat.
+func (r Reach) Report(beat *pb.Heartbeat) {
+	if beat.InDoubt = r == InDoubt; r == CutOff {
+		beat.Problem = "it cannot reach a majority of some shard's stores, though they are up"
+	}
+}
+
 // WatchReach reports the node's Reach each second, until ctx ends.
 func (c *Client) WatchReach(ctx context.Context, report func(Reach)) {
 	var answered sync.Map // the stores that ever have

@@ -45,6 +45,8 @@ type Run struct {
 	Resent bool
 	// A worker fell silent, and may yet accept the run. A later refusal would prove nothing.
 	uncertain bool
+	// SeenLive is set once the leader has said that the run is live.
+	SeenLive bool
 }
 
 // An Answer is what a worker said, or else the run's end from the stores. It has neither if the run is detached and live.
@@ -57,7 +59,7 @@ type Answer struct {
 // Resolve sends the run to workers until there is an answer.
 func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 	spec := r.Request.Spec
-	r.Request.Digest = digest(&r.Request)
+	r.Request.Digest = Digest(&r.Request)
 	index := r.Index
 	for placement := range maxPlacements {
 		end, absentAt, err := r.StoredEnd(spec.Tenant, spec.Id, index)
@@ -93,7 +95,7 @@ func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 			if !r.Sender.Owns(live.Owner()) {
 				return Answer{}, TakenError(spec.Id)
 			}
-			if r.Request.Detach {
+			if r.SeenLive = true; r.Request.Detach {
 				return Answer{}, nil
 			}
 			if executed, err := r.StandBy(ctx); err != nil || executed != nil {

@@ -16,8 +16,8 @@ import (
 // is the one that placed it, and any to which its client sent it again. The log has a digest of the request, so that another
 // request under the same id never takes the run over.
 
-// digest is zero for a request that must not start twice.
-func digest(request *pb.Execute) uint64 {
+// Digest is zero for a request that must not start twice.
+func Digest(request *pb.Execute) uint64 {
 	if request.Spec.MaxAttempts == 1 || request.Spec.Open { // only its caller knows what an open branch did
 		return 0
 	}

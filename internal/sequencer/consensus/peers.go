@@ -3,7 +3,9 @@ package consensus
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/branchyard/branchyard/internal/sequencer/wal"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -53,6 +55,16 @@ func (n *Node) keepsUp(p *peer, match uint64) bool {
 	}
 	p.wantedAt = n.ticks
 	return match >= p.wanted
+}
+
+// Following returns how much of a leader's log another member has acknowledged, and whether it lacks some or has fallen silent.
+func (n *Node) Following(name string) (index uint64, owes bool) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := n.peer(id); p != nil && p.name == name {
+			index, owes = progress.Match, progress.Match < n.last || n.ticks-p.answeredAt >= leaseTicks
+		}
+	})
+	return index, owes
 }
 
 // meet returns the peer for a member, or nil for the node itself. An address

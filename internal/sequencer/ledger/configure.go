@@ -22,7 +22,10 @@ const (
 	tenantBytes = 256 << 10
 )
 
-var errTenantChanged = errors.New("the tenant was changed meanwhile")
+var (
+	errTenantChanged = errors.New("the tenant was changed meanwhile")
+	errKeepsRequests = errors.New("no other gateway has taken the requests of its runs yet")
+)
 
 func (l *Leader) configure(change *pb.Configure) *pb.Response {
 	var err error
@@ -44,7 +47,7 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 	if err != nil {
 		response.Status, response.Error = pb.Response_INVALID, err.Error()
 	}
-	if errors.Is(err, errTenantChanged) || errors.Is(err, errScanAgain) {
+	if errors.Is(err, errTenantChanged) || errors.Is(err, errScanAgain) || errors.Is(err, errKeepsRequests) {
 		response.Status = pb.Response_CONFLICT
 	}
 	return response
@@ -131,6 +134,11 @@ func (nm *nodeManager) removeNode(name string) error {
 	}
 	if runs := s.runs.on(name); len(runs) > 0 {
 		return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, runs[0].Run)
+	}
+	if node := s.nodes[name]; node.GetRole() == roleGateway && node.Draining && !node.Lost && !node.Stopping {
+		if beat := nm.members[name].heartbeat; beat == nil || beat.KeepsRequests {
+			return fmt.Errorf("%s cannot be removed: %w", name, errKeepsRequests)
+		}
 	}
 	nm.forget(&pb.Reconfigured{RemoveNode: name})
 	return nil

@@ -47,7 +47,9 @@ func (rm *runManager) killRun(r *run, reason, detail string) *api.Receipt {
 func (rm *runManager) fillReceipt(r *run, receipt *api.Receipt) {
 	receipt.Id, receipt.Tenant, receipt.Worker, receipt.LostWorker, receipt.Summary = r.Run, r.Tenant, r.Node, r.LostWorker, r.Summary
 	receipt.Attempts, receipt.ConflictAborts, receipt.Conflicts = r.attempt(), r.aborts, r.conflicts
-	receipt.LostWorkers = r.Losses
+	if receipt.LostWorkers = r.Losses; receipt.Reason == api.ReasonWorkerLost && !r.orphaned {
+		receipt.LostWorkers++ // the loss that ends it
+	}
 	receipt.Operators, receipt.Interruptions = r.Operators, r.began.GetInterruptions()
 	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, rm.now.UnixNano())
 }

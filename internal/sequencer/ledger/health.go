@@ -11,10 +11,20 @@ import (
 // Evidence of health
 //
 // Package health judges the nodes. Its evidence is their leases, their crashes, the problems that they report of
-// themselves, and the progress of each store's shards. A verdict is logged, so gateways and the next leader know it.
+// themselves, whom the gateways reach, and the progress of each store's shards and each sequencer's log.
+// A verdict is logged, so gateways and the next leader know it.
 
 // shardStallAfter is how long a shard with work left may make no progress on a store. Stores sync every 5 seconds.
 const shardStallAfter = 15 * time.Second
+
+// followerStallAfter is how long a sequencer that says it serves may acknowledge nothing.
+const followerStallAfter = 10 * time.Second
+
+// A Group is the sequencers that follow a leader.
+type Group interface {
+	// Following returns how much of the log one has acknowledged, and whether it owes an answer.
+	Following(sequencer string) (index uint64, owes bool)
+}
 
 type nodeHealth struct {
 	monitor  health.Monitor
@@ -39,10 +49,12 @@ func newNodeHealth(config *pb.Config) nodeHealth {
 }
 
 func (nm *nodeManager) judgeHealth(elapsed time.Duration) {
-	nodes, stalledStores := nm.state.config.Nodes, nm.watchShards(elapsed)
+	nodes, stalled := nm.state.config.Nodes, nm.watchShards(elapsed)
+	nm.watchFollowers(elapsed, stalled)
+	nm.watchReach(stalled)
 	observations := make([]health.Observation, len(nodes))
 	for i, node := range nodes {
-		observations[i] = nm.observe(node, stalledStores[node.Name])
+		observations[i] = nm.observe(node, stalled[node.Name])
 	}
 	nm.health.verdicts = map[string]health.Verdict{}
 	for i, verdict := range nm.health.monitor.Judge(elapsed, observations) {
@@ -58,7 +70,7 @@ func (nm *nodeManager) judgeHealth(elapsed time.Duration) {
 	}
 }
 
-// observe completes what a node's shards show, if it has any, with its lease and its own report.
+// observe completes what others see of a node with its lease and its own report.
 func (nm *nodeManager) observe(node *pb.Node, o health.Observation) health.Observation {
 	m := nm.members[node.Name]
 	switch {
@@ -71,10 +83,31 @@ func (nm *nodeManager) observe(node *pb.Node, o health.Observation) health.Obser
 	switch node.Role {
 	case roleStore:
 		o.CanReplace = true
+	case roleGateway:
+		o.CanReplace = !node.Draining && !node.Stopping && m.heartbeat.GetReady() && !m.heartbeat.GetInDoubt()
 	case roleWorker:
 		o.CanReplace = !node.Draining && m.heartbeat.GetReady() && !m.heartbeat.GetDiskLow() && !m.heartbeat.GetInDoubt()
 	}
 	return o
+}
+
+// watchFollowers adds an observation of each sequencer that the leader cannot count on, though its heartbeats arrive.
+func (nm *nodeManager) watchFollowers(elapsed time.Duration, stalled map[string]health.Observation) {
+	for _, node := range nm.state.config.Nodes {
+		if node.Role != roleSequencer || nm.options.Group == nil {
+			continue
+		}
+		following := &nm.members[node.Name].following
+		index, owes := nm.options.Group.Following(node.Name)
+		if following.Note(elapsed, index, owes && nm.serves(node)); following.Waited() >= followerStallAfter {
+			stalled[node.Name] = health.Observation{Problem: "the leader gets no acknowledgements from it", Lasted: following.Waited()}
+		}
+	}
+}
+
+// serves reports whether a node is up by its own account.
+func (nm *nodeManager) serves(node *pb.Node) bool {
+	return !node.Lost && !node.Stopping && nm.members[node.Name].heartbeat.GetReady()
 }
 
 // watchShards returns an observation of each store on which a shard has stalled. It is excused unless another replica

@@ -199,3 +199,24 @@ func TestACopyThatLosesAllItsSourcesIsNoStall(t *testing.T) {
 	c.followWithSources(time.Minute)
 	same(t, c.stalled(), "")
 }
+
+// laggards all owe the leader an answer, and only "slow" ever gives one.
+type laggards struct{ index uint64 }
+
+func (l *laggards) Following(name string) (uint64, bool) {
+	if l.index++; name == "slow" {
+		return l.index, true
+	}
+	return 1, true
+}
+
+func TestAFollowerThatAcknowledgesNothingIsStalled(t *testing.T) {
+	c := newCluster(t, Options{Group: &laggards{}})
+	c.bootReady("mute", roleSequencer, 2)
+	c.bootReady("slow", roleSequencer, 3)
+	c.boot("starting", roleSequencer, 4)
+	c.pass(followerStallAfter / 2)
+	same(t, c.stalled(), "")
+	c.pass(followerStallAfter)
+	same(t, c.stalled(), "mute")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/branchyard/branchyard/internal/sequencer/health"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -74,9 +75,10 @@ func newNodeManager(t *term) *nodeManager {
 type member struct {
 	heard        time.Duration
 	heardAtIndex uint64
-	heartbeat    *pb.Heartbeat // nil until the first of this term
-	cpuUs        []uint64      // a worker's totals, by tenant's number
-	knowsUse     bool          // none is missing from those
+	heartbeat    *pb.Heartbeat   // nil until the first of this term
+	cpuUs        []uint64        // a worker's totals, by tenant's number
+	knowsUse     bool            // none is missing from those
+	following    health.Progress // a sequencer's, in the log
 }
 
 func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
@@ -97,7 +99,7 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.GetIncarnation()}
 	case !fresh && known.Lost && known.Role == roleWorker && !beat.First:
 		// Kills have passed over its queue meanwhile, so it must begin again with an empty one.
-		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.Incarnation}
+		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.Incarnation, Draining: known.Draining}
 	case known != nil && known.Role != node.Role:
 		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))
 	case known == nil && len(s.nodes) >= maxNodes:
@@ -114,8 +116,9 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	draining := node.Draining || known.GetDraining() && (!fresh || node.Role == roleStore)
 	node = node.CloneVT()
 	node.Lost, node.Draining = false, draining
-	node.Stopping = node.Role == roleWorker && (beat.Stopping || !fresh && known.Stopping)
+	node.Stopping = beat.Stopping || !fresh && known.Stopping
 	node.Stall, node.Excluded = known.GetStall(), known.GetExcluded()
+	node.Schedules = node.Schedules && !node.Excluded && !node.Stopping
 	node.ForeignVersion = nm.rollback.foreignVersion(node.Name)
 	if !node.EqualVT(known) {
 		nm.reconfigure(&pb.Reconfigured{SetNode: node})
@@ -135,7 +138,7 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	if m.heardAtIndex, m.heartbeat = s.index, beat; beat.DiskLow != wasLow {
 		nm.diskLow = nm.findLowDisks()
 	}
-	response := &pb.Response{KnowsUse: m.knowsUse, Stall: node.Stall}
+	response := &pb.Response{KnowsUse: m.knowsUse, Stall: node.Stall, Draining: node.Draining}
 	if node.Role == roleGateway {
 		response.Use = nm.recentUse()
 	}
@@ -205,7 +208,7 @@ func (nm *nodeManager) indexSilentNodes() {
 	nm.state.runs.byNode = nm.state.runs.indexNodes(silent...)
 }
 
-// loseRunsOf reports whether the node had runs, and if so counts a crash against it.
+// loseRunsOf reports whether the node had runs, and if so counts a crash against a worker.
 func (nm *nodeManager) loseRunsOf(node *pb.Node, what string) bool {
 	if node.GetRole() != roleWorker && node.GetRole() != roleGateway {
 		return false
@@ -216,7 +219,7 @@ func (nm *nodeManager) loseRunsOf(node *pb.Node, what string) bool {
 		nm.loseWorker(r, what, withNotice)
 	}
 	nm.draft.work += uint64(callWork*len(runs) + nm.state.runs.count/runsPerWork)
-	if len(runs) > 0 {
+	if len(runs) > 0 && node.Role == roleWorker {
 		nm.health.monitor.Crashed(node.Name)
 	}
 	return len(runs) > 0

@@ -238,3 +238,32 @@ func TestAWorkersNoticeOutlivesTheLeader(t *testing.T) {
 	receipt := c.restart("a").submit(nil, create("x")).commits()
 	same(t, fmt.Sprint(receipt.Interruptions, receipt.LostWorkers), "1 2")
 }
+
+func TestAReceiptCountsTheLossThatKilledItsRun(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.start("never")
+	c.startRestartable("twice", 0)
+	c.startRestartable("orphan", 0)
+	c.rebootWorker()
+	c.restart("twice")
+	c.rebootWorker()
+	c.pass(2 * restartTimeout)
+	for id, want := range map[string]uint32{"never": 1, "twice": 2, "orphan": 1} {
+		same(t, c.ends[id].Receipt.LostWorkers, want)
+	}
+}
+
+func TestAGatewayIsRemovedOnlyOnceItHasHandedOver(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.boot("h", roleGateway, 2)
+	leaver := c.boot("g", roleGateway, 3)
+	leaver.KeepsRequests = true
+	c.pass(time.Second)
+	c.configure(&pb.Configure{DrainNode: "g"}).ok()
+	c.configure(&pb.Configure{RemoveNode: "g"}).is(pb.Response_CONFLICT)
+	c.failOver()
+	c.configure(&pb.Configure{RemoveNode: "g"}).is(pb.Response_CONFLICT)
+	leaver.KeepsRequests = false
+	c.pass(time.Second)
+	c.configure(&pb.Configure{RemoveNode: "g"}).ok()
+}

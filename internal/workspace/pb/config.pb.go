@@ -268,7 +268,7 @@ type Node struct {
 	Generation uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
 	// It is of release 0.4 or later.
 	KnowsTrust bool `protobuf:"varint,32,opt,name=knows_trust,json=knowsTrust,proto3" json:"knows_trust,omitempty"`
-	// A worker that has been told to stop. The leader sets it, so that the next leader knows too.
+	// It has been told to stop. The leader sets it, so that the next leader knows too.
 	Stopping bool `protobuf:"varint,33,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// See package upgrade. Release 0.4 does not set it.
 	Release uint32 `protobuf:"varint,34,opt,name=release,proto3" json:"release,omitempty"`

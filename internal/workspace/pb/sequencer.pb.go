@@ -662,6 +662,8 @@ type Response struct {
 	Stall string `protobuf:"bytes,90,opt,name=stall,proto3" json:"stall,omitempty"`
 	// Answers AwaitLoss with the worker that lost the run.
 	LostWorker string `protobuf:"bytes,91,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	// To a heartbeat: the process that sent it has been drained.
+	Draining bool `protobuf:"varint,240,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Answers GetHead and Amend with the oldest version that can be read.
 	Horizon uint64 `protobuf:"varint,92,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
@@ -841,6 +843,13 @@ func (x *Response) GetLostWorker() string {
 		return x.LostWorker
 	}
 	return ""
+}
+
+func (x *Response) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 func (x *Response) GetHorizon() uint64 {
@@ -2495,8 +2504,12 @@ type Heartbeat struct {
 	Problem string `protobuf:"bytes,90,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The tag that came with the node's configuration, if any. It allows a delta from that.
 	ConfigTag uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
-	// A worker cannot tell yet whether it reaches the stores, so no other is given up for its sake.
-	InDoubt       bool `protobuf:"varint,230,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// A worker or gateway cannot tell yet whether it reaches the stores, so no other is given up for its sake.
+	InDoubt bool `protobuf:"varint,230,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// A gateway may have requests that no other has. It clears this once it has been drained, and has handed them over.
+	KeepsRequests bool `protobuf:"varint,240,opt,name=keeps_requests,json=keepsRequests,proto3" json:"keeps_requests,omitempty"`
+	// The workers and gateways that do not answer a gateway, by incarnation, and for how many seconds they have not.
+	Silences      map[uint64]uint32 `protobuf:"bytes,241,rep,name=silences,proto3" json:"silences,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2662,6 +2675,20 @@ func (x *Heartbeat) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *Heartbeat) GetKeepsRequests() bool {
+	if x != nil {
+		return x.KeepsRequests
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSilences() map[uint64]uint32 {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
 }
 
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
@@ -3430,7 +3457,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xa5\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xc2\n" +
 	"\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
@@ -3455,7 +3482,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\x12\x14\n" +
 	"\x05stall\x18Z \x01(\tR\x05stall\x12\x1f\n" +
 	"\vlost_worker\x18[ \x01(\tR\n" +
-	"lostWorker\x12\x18\n" +
+	"lostWorker\x12\x1b\n" +
+	"\bdraining\x18\xf0\x01 \x01(\bR\bdraining\x12\x18\n" +
 	"\ahorizon\x18\\ \x01(\x04R\ahorizon\x12\x1c\n" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
 	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x14\n" +
@@ -3620,7 +3648,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x93\x05\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xc2\x06\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -3642,7 +3670,12 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aproblem\x18Z \x01(\tR\aproblem\x12\x1e\n" +
 	"\n" +
 	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12\x1a\n" +
-	"\bin_doubt\x18\xe6\x01 \x01(\bR\ainDoubtB\x11\n" +
+	"\bin_doubt\x18\xe6\x01 \x01(\bR\ainDoubt\x12&\n" +
+	"\x0ekeeps_requests\x18\xf0\x01 \x01(\bR\rkeepsRequests\x12H\n" +
+	"\bsilences\x18\xf1\x01 \x03(\v2+.branchyard.cluster.Heartbeat.SilencesEntryR\bsilences\x1a;\n" +
+	"\rSilencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x11\n" +
 	"\x0f_pinned_version\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
@@ -3719,7 +3752,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -3755,22 +3788,23 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Kill)(nil),            // 31: branchyard.cluster.Kill
 	(*Inspect)(nil),         // 32: branchyard.cluster.Inspect
 	(*Configure)(nil),       // 33: branchyard.cluster.Configure
-	(*GetChanges)(nil),      // 34: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 35: branchyard.v1.Receipt
-	(*Config)(nil),          // 36: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 37: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 38: branchyard.v1.Reservation
-	(*Changes)(nil),         // 39: branchyard.cluster.Changes
-	(*Entry)(nil),           // 40: branchyard.cluster.Entry
-	(*Commit)(nil),          // 41: branchyard.cluster.Commit
-	(*Body)(nil),            // 42: branchyard.cluster.Body
-	(*Searched)(nil),        // 43: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 44: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 45: branchyard.cluster.Mutation
-	(*Node)(nil),            // 46: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 47: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 48: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 49: branchyard.v1.Image
+	nil,                     // 34: branchyard.cluster.Heartbeat.SilencesEntry
+	(*GetChanges)(nil),      // 35: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 36: branchyard.v1.Receipt
+	(*Config)(nil),          // 37: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 38: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 39: branchyard.v1.Reservation
+	(*Changes)(nil),         // 40: branchyard.cluster.Changes
+	(*Entry)(nil),           // 41: branchyard.cluster.Entry
+	(*Commit)(nil),          // 42: branchyard.cluster.Commit
+	(*Body)(nil),            // 43: branchyard.cluster.Body
+	(*Searched)(nil),        // 44: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 45: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 46: branchyard.cluster.Mutation
+	(*Node)(nil),            // 47: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 48: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 49: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 50: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -3790,55 +3824,56 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	33, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
 	30, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
 	29, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	34, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	35, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
 	6,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
 	7,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	35, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	36, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	36, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	37, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	38, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	37, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	38, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	39, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
 	23, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
 	26, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	39, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	40, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
 	5,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	40, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	35, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	41, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	36, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
 	13, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
 	3,  // 33: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
 	12, // 34: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
 	2,  // 35: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
 	14, // 36: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
 	10, // 37: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	41, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	35, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	42, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	42, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	36, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	43, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
 	16, // 41: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	43, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	44, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
 	19, // 43: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
 	18, // 44: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
-	44, // 45: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	45, // 45: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
 	10, // 46: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	35, // 47: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	42, // 48: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	42, // 49: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	36, // 47: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	43, // 48: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	43, // 49: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
 	16, // 50: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	45, // 51: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	46, // 51: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
 	16, // 52: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	46, // 53: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	47, // 53: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
 	25, // 54: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
 	26, // 55: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
 	24, // 56: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	47, // 57: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	47, // 58: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	48, // 59: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	49, // 60: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	34, // 57: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
+	48, // 58: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	48, // 59: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	49, // 60: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	50, // 61: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -3878,7 +3913,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

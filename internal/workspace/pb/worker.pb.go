@@ -48,6 +48,8 @@ type Execute struct {
 	Background bool `protobuf:"varint,70,opt,name=background,proto3" json:"background,omitempty"`
 	// Between gateways: the incarnation of one that keeps the request too. Zero if none does.
 	AlsoKeptBy uint64 `protobuf:"fixed64,91,opt,name=also_kept_by,json=alsoKeptBy,proto3" json:"also_kept_by,omitempty"`
+	// Between gateways: the worker that was given the run, if that is known. It may still have the run in its queue.
+	PlacedOn string `protobuf:"bytes,92,opt,name=placed_on,json=placedOn,proto3" json:"placed_on,omitempty"`
 	// The run is an open branch that leaves lost_worker.
 	Move *Move `protobuf:"bytes,130,opt,name=move,proto3" json:"move,omitempty"`
 	// The run may have taken snapshots before a backup was restored, so it is in their family from its start.
@@ -163,6 +165,13 @@ func (x *Execute) GetAlsoKeptBy() uint64 {
 		return x.AlsoKeptBy
 	}
 	return 0
+}
+
+func (x *Execute) GetPlacedOn() string {
+	if x != nil {
+		return x.PlacedOn
+	}
+	return ""
 }
 
 func (x *Execute) GetMove() *Move {
@@ -1256,7 +1265,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xe3\x03\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x80\x04\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -1272,7 +1281,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"background\x18F \x01(\bR\n" +
 	"background\x12 \n" +
 	"\falso_kept_by\x18[ \x01(\x06R\n" +
-	"alsoKeptBy\x12-\n" +
+	"alsoKeptBy\x12\x1b\n" +
+	"\tplaced_on\x18\\ \x01(\tR\bplacedOn\x12-\n" +
 	"\x04move\x18\x82\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\x12\x1b\n" +
 	"\brestored\x18\x83\x01 \x01(\bR\brestored\x120\n" +
 	"\x05fence\x18\xbe\x01 \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"\xaf\x02\n" +

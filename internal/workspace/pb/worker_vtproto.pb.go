@@ -37,6 +37,7 @@ func (m *Execute) CloneVT() *Execute {
 	r.ConfigEpoch = m.ConfigEpoch
 	r.Background = m.Background
 	r.AlsoKeptBy = m.AlsoKeptBy
+	r.PlacedOn = m.PlacedOn
 	r.Move = m.Move.CloneVT()
 	r.Restored = m.Restored
 	r.Fence = m.Fence.CloneVT()
@@ -541,6 +542,9 @@ func (this *Execute) EqualVT(that *Execute) bool {
 		return false
 	}
 	if this.AlsoKeptBy != that.AlsoKeptBy {
+		return false
+	}
+	if this.PlacedOn != that.PlacedOn {
 		return false
 	}
 	if !this.Move.EqualVT(that.Move) {
@@ -1288,6 +1292,15 @@ func (m *Execute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.PlacedOn) > 0 {
+		i -= len(m.PlacedOn)
+		copy(dAtA[i:], m.PlacedOn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlacedOn)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.AlsoKeptBy != 0 {
 		i -= 8
@@ -2581,6 +2594,10 @@ func (m *Execute) SizeVT() (n int) {
 	if m.AlsoKeptBy != 0 {
 		n += 10
 	}
+	l = len(m.PlacedOn)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Move != nil {
 		l = m.Move.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3327,6 +3344,38 @@ func (m *Execute) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AlsoKeptBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacedOn", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PlacedOn = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
@@ -6233,6 +6282,42 @@ func (m *Execute) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AlsoKeptBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacedOn", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PlacedOn = stringValue
+			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
