@@ -126,6 +126,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [trees-that-other-programs-open](trees-that-other-programs-open.md) | How is a listing recorded when a program reads git's objects by itself? |
 | [what-git-shows-is-a-read](what-git-shows-is-a-read.md) | Which of git's answers can go stale, and what does recording them cost? |
 | [git-undoes-no-rival](git-undoes-no-rival.md) | How does the repository move without git taking back other runs' commits? |
+| [judging-what-git-writes](judging-what-git-writes.md) | What stops a git that tells the worker nothing from undoing a commit? |
 | [a-check-starts-as-ci](a-check-starts-as-ci.md) | What does git show a check, and what does a revision mean? |
 | [changes-for-a-git-host](changes-for-a-git-host.md) | How do authors, binary files and kept changes reach a review? |
 | [git-patterns](git-patterns.md) | How do ignore files and policies match exactly as in git? |

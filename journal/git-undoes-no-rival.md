@@ -40,4 +40,4 @@ Moving the index deleted an entry from a map and put it back while ranging over 
 
 ## What is left
 
-`/usr/bin/git` tells the worker no words, so it is not refused an old commit's id. Nor is a patch that the agent makes against one.
+`/usr/bin/git` tells the worker no words, so it is not refused an old commit's id. Nor is a patch that the agent makes against one. [What those write is judged instead](judging-what-git-writes.md).

@@ -619,3 +619,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [No worker could join without the first sequencer's zone](lost-zone-stops-joins.md) | health | fixed |
 | [`node zone` put most sequencers in one zone](zone-holds-the-sequencers-majority.md) | health | fixed |
 | [A gateway that was cut off kept its queues](cut-off-scheduler-keeps-the-queue.md) | queue | fixed |
+| [A tree's id was no read (partly open)](tree-id-is-no-read.md) | git | open |
+| [Git undid other runs' commits in ways that the worker was not told of](unseen-git-undoes-rivals.md) | git | fixed |

@@ -11,6 +11,6 @@ The first three lost nothing in 0.4.
 **Fix.** The sandbox's git names pairs of commits, whose difference the command may take back. The worker refuses a pair that has other runs' commits in between,
 if they changed a file that the command reaches. This replaces the rule for a soft reset in another work tree. It also refuses a `rebase -i $base` that would have dropped nothing.
 
-**Still open.** `/usr/bin/git`, `update-ref --stdin` and an index file of the agent's own can still go back, since no word tells the worker where to. No fix was tried.
+No word tells the worker where `/usr/bin/git`, `update-ref --stdin` or an index file of the agent's own goes. So [what git writes is judged too](../judging-what-git-writes.md), and such a run ends `git_undo` with its changes kept.
 
-**Test.** `faults/run git/old-base-undoes-rivals`, and `TestGitKeepsBothSidesOverARefresh` for what must still work.
+**Test.** `faults/run git/old-base-undoes-rivals`, `git/unseen-git-undoes-rivals`, and `TestGitKeepsBothSidesOverARefresh` for what must still work.

@@ -8,6 +8,14 @@
 
 **Fix.** A word after an option counts as a path only if that option is known to take no value. Otherwise everything is read. `ls-tree -d` reads as `ls-tree` does.
 
-**Still open.** `git status` after a reset to an older commit, `diff-tree --stdin`, and a directory's id from `/usr/bin/git`. No fix was tried.
+Three more ways name no sides. These now read all that they reach:
 
-**Test.** `faults/run git/sameness-is-no-read`.
+- `status`, `diff` and `commit`, when the worker finds `HEAD` in the past and the files not, or the reverse. A plain visit to an old commit still reads only what it writes.
+- Copying an older commit's files into the index or the tree, `diff-tree --stdin`, and a comparison with an index of the agent's own.
+- Other programs, once they have opened both a present root and a past one.
+
+A commit of the run's own on top of an old one passed for the present, and no longer does. Such runs conflict more often, which was not measured.
+
+**What is left.** [A single directory's id](tree-id-is-no-read.md) from `/usr/bin/git`.
+
+**Test.** `faults/run git/sameness-is-no-read`, and `TestWhatGitShowsWithoutNamingItIsARead`.

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"errors"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
@@ -11,8 +12,10 @@ import (
 // Any call may block, on a store or on a reservation; every call returns once the attempt is stopped.
 type FS struct {
 	Branch *Branch
-	// Program names the calling program. It may be nil, and is called only about git's files and a passed quota.
+	// Program names the calling program. It may be nil, and is called only for git's sake, and about a passed quota.
 	Program func() string
+	// Words returns its arguments, or none if they cannot be had. The mount sets it.
+	Words func() []string
 }
 
 // Entry is one name in a directory.
@@ -125,6 +128,9 @@ func (f FS) LoseWrite() {
 
 // WriteAt writes all of p into an existing file.
 func (f FS) WriteAt(path string, p []byte, offset int64) error {
+	if err := f.noteChange(false, path); err != nil {
+		return err
+	}
 	return f.withFile("write", path, func(found *file) error {
 		if found.isLink() {
 			return syscall.EINVAL
@@ -135,6 +141,9 @@ func (f FS) WriteAt(path string, p []byte, offset int64) error {
 
 // Truncate sets a file's size.
 func (f FS) Truncate(path string, size int64) error {
+	if err := f.noteChange(true, path); err != nil {
+		return err
+	}
 	return f.withFile("truncate", path, func(found *file) error {
 		if found.isLink() {
 			return syscall.EINVAL
@@ -176,6 +185,9 @@ func (f FS) Touch(path string) error { return f.setAttribute("touch", path, f.Br
 
 // add runs body at a path where nothing is yet, and describes what it leaves there.
 func (f FS) add(verb, path string, body func(place *entry) (*entry, error)) (agent.Info, error) {
+	if err := f.noteChange(false, path); err != nil {
+		return agent.Info{}, err
+	}
 	return call(f.Branch, f.Program, verb, path, func() (agent.Info, error) {
 		e, err := f.Branch.findPlace(path)
 		if err != nil {
@@ -253,6 +265,9 @@ func (f FS) Rmdir(path string) error {
 
 // Remove removes a file or link.
 func (f FS) Remove(path string) error {
+	if err := f.noteChange(true, path); err != nil {
+		return err
+	}
 	return f.withFile("remove", path, func(found *file) error {
 		f.Branch.set(found.entry, nil, false)
 		return nil
@@ -261,7 +276,7 @@ func (f FS) Remove(path string) error {
 
 // Rename moves a file, link or directory as rename(2) does, replacing what is at to.
 func (f FS) Rename(from, to string) error {
-	if err := f.noteTaken(from); err != nil {
+	if err := errors.Join(f.noteTaken(from), f.noteChange(true, from, to)); err != nil {
 		return err
 	}
 	b := f.Branch

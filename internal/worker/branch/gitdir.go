@@ -3,6 +3,7 @@ package branch
 import (
 	"cmp"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -26,8 +27,11 @@ type Repository interface {
 	Stat(path string) (agent.Info, error)
 	List(dir string) ([]Entry, error)
 	ReadAt(path string, p []byte, offset int64) (int, error)
-	// NoteForeignLookup comes before a program other than gitcall.Program may open the file of an object.
-	NoteForeignLookup(path string) error
+	// NoteLookup comes before a program may open the file of an object.
+	NoteLookup(by FS, path string) error
+	// NoteChange comes before a change to a file outside GitDir, or with no path to any. One that replaces the file is no
+	// further step of an earlier change.
+	NoteChange(by FS, path string, replaces bool) error
 	// NoteIndexRead comes before any program is given the bytes of gitcall.FullIndex.
 	NoteIndexRead() error
 	// PendingMode returns the mode of a file in a check's own commit, or 0. It is called with the lock held.
@@ -72,10 +76,31 @@ func (f FS) IsGitObject(path string) bool {
 
 // NoteLookup comes before a program that has found a file by its path may open it.
 func (f FS) NoteLookup(path string) error {
-	if !f.IsGitObject(path) || f.Program() == gitcall.Program {
+	if !f.IsGitObject(path) {
 		return nil
 	}
-	return f.Branch.repository.NoteForeignLookup(path)
+	return f.Branch.repository.NoteLookup(f, path)
+}
+
+// noteChange comes before the files at some paths are changed.
+func (f FS) noteChange(replaces bool, paths ...string) (err error) {
+	for _, path := range paths {
+		if err == nil && f.Branch.repository != nil && !access.Within(path, GitDir) {
+			err = f.Branch.repository.NoteChange(f, path, replaces)
+		}
+	}
+	return err
+}
+
+// OwnFile returns what the branch has put at a path, if anything, and records nothing. The mode is 0 if that is no file.
+func (b *Branch) OwnFile(path string) (mode uint32, content *io.SectionReader, isOwn bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.paths[path]
+	if isOwn = e != nil && e.changed; !isOwn || e.file == nil {
+		return 0, nil, isOwn
+	}
+	return e.file.mode, io.NewSectionReader(sealedFile{b, e.file}, 0, e.file.size()), true
 }
 
 // noteTaken comes before a program reads a file, or gives it another name.

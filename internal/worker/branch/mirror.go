@@ -34,6 +34,9 @@ func (b *Branch) sync(paths ...string) {
 
 // change is do for a typed call that may change the files at or under some paths.
 func (b *Branch) change(verb string, paths []string, body func() error) (err error) {
+	if err := (FS{Branch: b}).noteChange(true, paths...); err != nil {
+		return err
+	}
 	if refusal := b.mirrored(paths, func() { err = b.do(nil, verb, paths[0], body) }); refusal != nil {
 		return &fs.PathError{Op: verb, Path: paths[0], Err: refusal}
 	}
@@ -42,6 +45,7 @@ func (b *Branch) change(verb string, paths []string, body func() error) (err err
 
 // changeAll runs body under the lock, for a change to any file. The branch fails if the mirror cannot follow.
 func (b *Branch) changeAll(body func()) error {
+	_ = FS{Branch: b}.noteChange(true, "") // what cannot be judged now is judged before it lands
 	refusal := b.mirrored([]string{""}, func() {
 		b.mu.Lock()
 		defer b.leave()

@@ -14,6 +14,9 @@ type Reserver interface {
 // it calls accept as soon as the room has been set aside, and then writes the bytes. Both happen under one lock, so
 // no other call finds them missing. If the disk fails in between, so does the branch. accept must not call the branch.
 func (f FS) WriteBehind(path string, p []byte, offset int64, accept func()) error {
+	if err := f.noteChange(false, path); err != nil {
+		return err
+	}
 	b := f.Branch
 	return f.withFile("write", path, func(found *file) error {
 		if found.isLink() {

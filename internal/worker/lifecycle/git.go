@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -103,6 +104,20 @@ func (s *session) takeGitMessage() {
 		s.ownMessage.Store(described.Message)
 		s.author.Store(described.Author)
 	}
+}
+
+// checkGitUndo returns the ending of a run in which git has taken back other runs' commits, unasked.
+func (s *session) checkGitUndo() error {
+	if s.repository == nil {
+		return nil
+	}
+	undone, err := s.repository.Undone()
+	if len(undone) == 0 || err != nil {
+		return err
+	}
+	const why = "Git put %q back as it was before the branch took in other runs' commits, so nothing was committed. " +
+		"Count back from origin/main instead, or apply the run if you mean to undo them."
+	return &ending{outcome: api.Aborted, reason: api.ReasonGitUndo, keeps: true, detail: fmt.Sprintf(why, s.shown(undone[:1])[0])}
 }
 
 // moveRepository lets programs that open the repository by themselves see a refresh or a repair.

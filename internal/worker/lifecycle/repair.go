@@ -60,6 +60,9 @@ func (s *session) sealWork() error {
 		}
 		return s.rerun(why)
 	}
+	if err := s.checkGitUndo(); err != nil {
+		return err
+	}
 	if err := s.seal(); err != nil {
 		return err
 	}

@@ -190,7 +190,7 @@ func (s *sandbox) setUp() (err error) {
 	_, devices, err := s.control.Receive(s.setup.Devices())
 	if len(devices) > 0 {
 		s.device, err = mount.Open(devices[0], mount.Options{
-			Name: confine.BranchName, Missing: confine.MissingName, Owner: confine.AgentID, Program: s.program, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
+			Name: confine.BranchName, Missing: confine.MissingName, Owner: confine.AgentID, Program: s.program, Words: s.words, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
 			Pause: freeze.Under(s.initPID, s.tenant.Charge).During, Refused: s.refused,
 		})
 	}
@@ -279,6 +279,12 @@ func (s *sandbox) program(pid uint32) string {
 		return ""
 	}
 	return strings.TrimSuffix(string(name), "\n")
+}
+
+// words returns a process's arguments.
+func (s *sandbox) words(pid uint32) []string {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/root/proc/%d/cmdline", s.initPID, pid)) // it may have been killed
+	return strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
 }
 
 // destroy kills whatever is in the sandbox, waits until it is gone, and frees the rest.

@@ -194,8 +194,10 @@ type SavedRepository struct {
 	// The version whose files each superseded object has. One that is missing is 0.
 	SupersededAt []uint64 `protobuf:"varint,7,rep,packed,name=superseded_at,json=supersededAt,proto3" json:"superseded_at,omitempty"`
 	// The prefixes that its trees show, or if there are none, the readable ones. The name is part of the trees' ids.
-	View          []string `protobuf:"bytes,8,rep,name=view,proto3" json:"view,omitempty"`
-	Name          string   `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	View []string `protobuf:"bytes,8,rep,name=view,proto3" json:"view,omitempty"`
+	Name string   `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	// The files in which git has taken back another run's change, unasked.
+	Undone        []string `protobuf:"bytes,10,rep,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *SavedRepository) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *SavedRepository) GetUndone() []string {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
 }
 
 // SavedBranch is all that a branch has read and changed. The fields are those of package branch.
@@ -1559,7 +1568,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
 	"repository\x18\x8d\x01 \x01(\v2#.branchyard.cluster.SavedRepositoryR\n" +
 	"repository\x121\n" +
-	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\"\xb8\x03\n" +
+	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\"\xd0\x03\n" +
 	"\x0fSavedRepository\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +
@@ -1571,7 +1580,9 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\breadable\x18\x06 \x03(\tR\breadable\x12#\n" +
 	"\rsuperseded_at\x18\a \x03(\x04R\fsupersededAt\x12\x12\n" +
 	"\x04view\x18\b \x03(\tR\x04view\x12\x12\n" +
-	"\x04name\x18\t \x01(\tR\x04name\x1a\x99\x01\n" +
+	"\x04name\x18\t \x01(\tR\x04name\x12\x16\n" +
+	"\x06undone\x18\n" +
+	" \x03(\tR\x06undone\x1a\x99\x01\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +

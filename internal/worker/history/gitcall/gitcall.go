@@ -87,10 +87,16 @@ type Request struct {
 	// and the id of the whole. Visits says that the branch stays where it is, for the agent to return to.
 	Targets []string
 	Visits  bool
+	// Reverts says that it takes back each of its Objects, in whichever work tree.
+	Reverts bool
 	// Spans are pairs of such. It may take back whatever the second has and the first lacks, or make a commit that does.
 	Spans []string
 	// Compared are the paths at which it compares its Targets instead, with each other or if there is one with the present.
-	Compared []string
+	// ComparesAny says that its words do not name the sides.
+	Compared    []string
+	ComparesAny bool
+	// Copied are the paths at which it makes the index or the files as its Targets are, and leaves HEAD alone.
+	Copied []string
 	// OnlyPaths says that it writes no file outside Paths.
 	OnlyPaths bool
 	// ReadsPaths says that the files among Paths are reads. FollowsFiles says that it lists commits.
@@ -150,7 +156,7 @@ func (r *Request) fields() []any {
 		&r.Nested, &r.Paths, &r.Subtrees, &r.Objects, &r.Targets, &r.ReadsPaths, &r.ChecksOut, &r.Parents,
 		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
 		&r.FollowsFiles, &r.Trunk, &r.Token, &r.Listed, &r.ShowsIDs, &r.ShowsContent, &r.ShowsTrees, &r.Printed,
-		&r.Visits, &r.OnlyPaths, &r.Asked, &r.Spans, &r.Globs, &r.Compared, &r.NoSubmodules,
+		&r.Visits, &r.OnlyPaths, &r.Asked, &r.Spans, &r.Globs, &r.Compared, &r.NoSubmodules, &r.ComparesAny, &r.Copied, &r.Reverts,
 	}
 }
 

@@ -112,7 +112,7 @@ func (c *call) done() error {
 	if err := c.takeFullIndex(c.current.Load()); err != nil {
 		return err
 	}
-	return c.trackIndexed()
+	return errors.Join(c.trackIndexed(), c.acceptStaged())
 }
 
 // prepare moves the repository if the command would use a file that is newer in the branch. Its words may then name
@@ -133,14 +133,14 @@ func (c *call) mayMove() bool {
 
 func (c *call) makeReady() (err error) {
 	current, named := c.current.Load(), c.namedObjects()
-	if head := c.head(); !c.visited[head] {
-		c.visited[head], err = true, c.take(pathBytes/4)
-	}
 	judge := c.checkTargets
 	if len(c.Compared) > 0 {
 		judge = c.readCompared
 	}
-	if err := errors.Join(err, judge(current)); err != nil {
+	if err := errors.Join(c.noteHead(current), judge(current)); err != nil {
+		return err
+	}
+	if err := c.readCopied(current); err != nil {
 		return err
 	}
 	if err := c.readNamedTrees(); err != nil {

@@ -35,6 +35,17 @@ type foreignReads struct {
 	// surveyed has the run's own objects that placeOwnTrees has seen. ownPlaced says that there are no more.
 	surveyed  map[gitformat.ID]bool
 	ownPlaced atomic.Bool
+	// replaced has the tree of the trunk's that each of its copies stands for.
+	replaced map[gitformat.ID]gitformat.ID
+	// pastRoots says of the trees of the commits that a program has opened whether each is of the past.
+	pastRoots map[openedBy]bool
+	// openedRoots has true once the tree of an older commit has been opened, and false once one of the present has.
+	openedRoots map[bool]bool
+}
+
+type openedBy struct {
+	program string
+	tree    gitformat.ID
 }
 
 // A moment changes whenever the branch may have forgotten a read.
@@ -43,19 +54,16 @@ type moment struct {
 	origin uint64
 }
 
-// NoteForeignLookup implements branch.Repository.
-func (r *Repository) NoteForeignLookup(path string) error {
-	id, isID := looseID(path)
-	if !isID {
-		return nil
-	}
+// noteForeignLookup comes before a program other than gitcall.Program may open the file of an object.
+func (r *Repository) noteForeignLookup(program string, id gitformat.ID, path string) error {
 	return r.walkForeign(func(w *foreignWalk) error {
 		switch kind, err := r.kindAt(path); kind {
 		case gitformat.KindCommit:
 			commit, _ := r.readCommit(id) // git says what is wrong with it
-			return w.place(commit.Tree, "")
+			_, w.pastRoots[openedBy{program, commit.Tree}], err = r.agesForMount().pastOf(id)
+			return errors.Join(err, w.place(commit.Tree, ""))
 		case gitformat.KindTree:
-			return w.openTree(id, !r.fs.IsServed(path))
+			return w.openTree(program, id, !r.fs.IsServed(path))
 		default:
 			return err
 		}
@@ -76,6 +84,7 @@ func (r *Repository) walkForeign(body func(*foreignWalk) error) error {
 	defer f.mu.Unlock()
 	if f.places == nil {
 		f.places, f.opened, f.surveyed = map[gitformat.ID]map[string]bool{}, map[gitformat.ID]bool{}, map[gitformat.ID]bool{}
+		f.replaced, f.pastRoots, f.openedRoots = map[gitformat.ID]gitformat.ID{}, map[openedBy]bool{}, map[bool]bool{}
 	}
 	if now := (moment{current.trunk, r.Branch.Origin()}); now != f.recordedAt {
 		f.recorded, f.recordedAll, f.recordedAt = map[string]bool{}, false, now
@@ -123,7 +132,7 @@ func (w *foreignWalk) placesOf(id gitformat.ID) []string {
 }
 
 // openTree records no directory for an imported tree that has no place. Only an old commit can have led to it.
-func (w *foreignWalk) openTree(id gitformat.ID, isOwn bool) error {
+func (w *foreignWalk) openTree(program string, id gitformat.ID, isOwn bool) error {
 	if w.Checkout == nil {
 		w.ReadHistory() // it has the ids of directories
 	}
@@ -140,6 +149,12 @@ func (w *foreignWalk) openTree(id gitformat.ID, isOwn bool) error {
 	if isOwn && len(places) == 0 {
 		return w.recordAll()
 	}
+	if slices.Contains(places, "") {
+		w.openedRoots[w.isPastRoot(program, id, isOwn)] = true
+	}
+	if len(w.openedRoots) > 1 { // equal ids in them say that all under a directory is as it was
+		return w.recordAll()
+	}
 	for _, dir := range places {
 		if err := w.showTree(id, dir); err != nil {
 			return err
@@ -150,6 +165,14 @@ func (w *foreignWalk) openTree(id gitformat.ID, isOwn bool) error {
 	}
 	w.opened[id] = true
 	return w.take(pathBytes / 4)
+}
+
+func (w *foreignWalk) isPastRoot(program string, id gitformat.ID, isOwn bool) bool {
+	if isOwn {
+		return w.pastRoots[openedBy{program, id}] || w.pastRoots[openedBy{program, w.replaced[id]}]
+	}
+	t := w.recordedAt.trunk
+	return id != t.tip().root.id && id != t.landed().root.id
 }
 
 // showTree records a tree as one directory, and places the trees that it names.
@@ -206,6 +229,9 @@ func (w *foreignWalk) placeOwnTrees() error {
 		replaced, _ := gitformat.ParseID(strings.TrimPrefix(ref, replacements+"/"))
 		content, _ := w.read(ref) // git may be changing it
 		id, _ := gitformat.ParseID(strings.TrimSpace(string(content)))
+		if w.replaced[id] != w.recordedAt.trunk.tip().root.id { // two versions may have the same files
+			w.replaced[id] = replaced
+		}
 		for _, dir := range w.placesOf(replaced) {
 			err = cmp.Or(err, w.placeOwn(id, dir))
 		}

@@ -58,6 +58,7 @@ type Repository struct {
 	current   atomic.Pointer[state]
 	objects   table
 	foreign   foreignReads
+	undone    undoneFiles
 	// shownVersion is the trunk's head, or the one that it is moving to.
 	shownVersion atomic.Uint64
 
@@ -71,6 +72,8 @@ type Repository struct {
 	described Description
 	// visited has the commits that HEAD has been at since the last move, and those that the move made.
 	visited map[gitformat.ID]bool
+	// pastHead is the older commit that HEAD was last found at, or built on.
+	pastHead gitformat.ID
 	// logged is the newest version that the agent has been shown a commit of, unless it has asked for a move since.
 	logged uint64
 }

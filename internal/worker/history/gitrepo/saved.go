@@ -21,8 +21,12 @@ func (r *Repository) Save(save func(*pb.SavedRepository) error) error {
 	if current == nil || !r.has(readyPath) {
 		return save(nil)
 	}
+	undone, err := r.Undone()
+	if err != nil {
+		return err
+	}
 	t := current.trunk
-	saved := &pb.SavedRepository{Base: t.base, Head: t.head, Cone: slices.Sorted(maps.Keys(current.cone))}
+	saved := &pb.SavedRepository{Base: t.base, Head: t.head, Cone: slices.Sorted(maps.Keys(current.cone)), Undone: undone}
 	if saved.Name = t.name; !r.oldLayout {
 		saved.View = t.view
 	}
@@ -65,6 +69,9 @@ func (r *Repository) Restore(saved *pb.SavedRepository) error {
 		return err
 	}
 	r.current.Store(restored)
+	if err := r.restoreUndone(saved.Undone); err != nil {
+		return err
+	}
 	if r.Branch.Origin() == t.head && !t.imported.removed {
 		return nil
 	}

@@ -89,8 +89,23 @@ func (c *call) checkTargets(current *state) error {
 			return err
 		}
 	}
+	for i := 0; c.Reverts && i < len(c.Objects); i++ {
+		id, _ := gitformat.ParseID(c.Objects[i])
+		if commit, _ := c.readCommit(id); len(commit.Parents) > 0 && !c.isLocal(id) {
+			if err := c.acceptAsked(commit.Parents[0], id); err != nil {
+				return err
+			}
+		}
+	}
 	for _, target := range parseTargets(c.Targets) {
 		if err := c.checkTarget(current, target.name, target.start, target.end); err != nil {
+			return err
+		}
+		_, isBehind := current.superseded[target.start]
+		if c.Visits || c.Parents || c.isLocal(target.end) || isBehind && !c.namesAVersion(current.trunk, target.name) {
+			continue
+		}
+		if err := c.acceptAsked(target.end, current.trunk.tip().id); err != nil {
 			return err
 		}
 	}
@@ -165,10 +180,15 @@ func (c *call) checkTarget(current *state, name string, start, end gitformat.ID)
 
 // namesThePast reports whether a name stands for a point of the history, and not for where the agent once was.
 func (c *call) namesThePast(t *trunk, name string, id gitformat.ID) bool {
+	tested, _ := c.read(".git/BISECT_EXPECTED_REV") // there is none outside git bisect
+	return c.namesAVersion(t, name) || c.Nested && string(tested) == string(line(id))
+}
+
+// namesAVersion reports whether a name is the number of one, or an imported tag.
+func (r *Repository) namesAVersion(t *trunk, name string) bool {
 	tag := strings.TrimPrefix(strings.TrimPrefix(name, "refs/"), "tags/")
 	_, isImported := t.imported.Tags[tag]
-	tested, _ := c.read(".git/BISECT_EXPECTED_REV") // there is none outside git bisect
-	return isImported && !c.has(".git/refs/tags/"+tag) || t.named(name) != nil || c.Nested && string(tested) == string(line(id))
+	return isImported && !r.has(".git/refs/tags/"+tag) || t.named(name) != nil
 }
 
 // underIntake returns the older commit of the trunk that a commit of the run's is built on, if there is an intake between.
@@ -192,15 +212,19 @@ func (c *call) undoneBy(t *trunk, id, replaced gitformat.ID, since uint64) ([]st
 	if err := w.addDifferences("", c.treeOf(id), c.treeOf(replaced)); err != nil {
 		return nil, err
 	}
-	written := c.reached(w)
+	return c.changedSince(t, c.reached(w), since)
+}
+
+// changedSince returns those of some files that may have changed between a version and a trunk's head.
+func (r *Repository) changedSince(t *trunk, paths []string, since uint64) ([]string, error) {
 	if since == 0 {
-		return written, nil
+		return paths, nil
 	}
-	undone, err := c.differingFiles(written, since, t.head)
+	changed, err := r.differingFiles(paths, since, t.head)
 	if errors.Is(err, storeclient.ErrCollected) {
-		return written, nil
+		return paths, nil
 	}
-	return undone, err
+	return changed, err
 }
 
 // ages finds the version up to which a commit or tree has other runs' changes, leaving aside any that the agent chose to
@@ -208,11 +232,17 @@ func (c *call) undoneBy(t *trunk, id, replaced gitformat.ID, since uint64) ([]st
 type ages struct {
 	walk
 	*state
-	known map[gitformat.ID]uint64
+	known   map[gitformat.ID]uint64
+	visited map[gitformat.ID]bool
 }
 
 func (r *Repository) newAges(current *state) ages {
-	return ages{walk{Repository: r}, current, map[gitformat.ID]uint64{}}
+	return ages{walk{Repository: r}, current, map[gitformat.ID]uint64{}, r.visited}
+}
+
+// agesForMount does without Repository.visited, which only a call may use.
+func (r *Repository) agesForMount() *ages {
+	return &ages{walk{Repository: r}, r.current.Load(), map[gitformat.ID]uint64{}, nil}
 }
 
 func (a *ages) of(id gitformat.ID) (uint64, error) {

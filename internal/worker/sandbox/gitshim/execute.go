@@ -41,6 +41,7 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 		request.Index, _ = os.ReadFile(index) // there may be none yet
 		if !c.comesFromWorker(request.Index) {
 			c.traits, request.Shape, request.Index = traits{ownIndex: true, asks: c.asks}, gitcall.NoIndex, nil
+			request.ComparesAny = true // nothing says which commit that index is from
 		}
 	}
 	if c.shape != gitcall.NoIndex {

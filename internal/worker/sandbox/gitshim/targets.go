@@ -38,6 +38,36 @@ func (c *command) compares() bool {
 	return slices.Contains([]string{"diff", "diff-index", "diff-tree"}, c.name)
 }
 
+// comparesHead reports whether the command tells how the files or the index differ from HEAD, without naming it.
+func (c *command) comparesHead() bool {
+	return c.location == workspace && (c.name == "status" || c.name == "commit" || c.name == "diff-files" ||
+		c.name == "ls-files" && c.scans || c.name == "describe" && hasOption(c.args, "--dirty", "--broken"))
+}
+
+// printsRootID reports whether the agent asks for an id that stands for every file. Hooks and git's own commands take
+// one from write-tree only to name the index.
+func (c *command) printsRootID() bool {
+	isFormat := func(word string) bool {
+		return isOption(word) && !strings.HasPrefix(word, "--date") &&
+			(strings.Contains(strings.ToLower(word), "%t") || strings.Contains(word, "%(tree"))
+	}
+	return c.name == "write-tree" && !c.nested || (c.history || c.name == "for-each-ref") && slices.ContainsFunc(c.args, isFormat)
+}
+
+// dashedPaths returns paths that cover the command's pathspecs, or the root unless they all follow "--".
+func (c *command) dashedPaths() (paths []string) {
+	words, dashed := beforeDashes(c.args)
+	for _, word := range dashed {
+		if path, within := c.pathspec(word); within {
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) == 0 || len(operands(words)) > 0 {
+		return []string{""}
+	}
+	return paths
+}
+
 // comparedWords returns none for a command that shows what one commit changed.
 func (c *command) comparedWords() (commits []string) {
 	words, _ := beforeDashes(c.args)
@@ -72,7 +102,7 @@ func (c *command) comparedPaths(ids resolved) (paths []string) {
 		}
 	}
 	switch {
-	case c.name == "diff-tree" && sides < 2:
+	case c.name == "diff-tree" && sides < 2 && !hasOption(c.args, "--stdin"):
 		return nil
 	case len(paths) == 0 || inDoubt:
 		return []string{""}

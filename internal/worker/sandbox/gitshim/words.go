@@ -58,6 +58,7 @@ func (c *command) request() *gitcall.Request {
 		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	request.OnlyPaths, request.NoSubmodules = c.writesOnlyPaths(), strings.HasPrefix(c.name, "submodule")
+	request.Reverts = c.name == "revert"
 	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
 	for _, word := range operands(c.args) {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
@@ -72,6 +73,11 @@ func (c *command) request() *gitcall.Request {
 		if c.history && strings.HasPrefix(word, "-L") { // as in -L1,9:FILE
 			request.Paths = append(request.Paths, c.pathsOf(word)...)
 		}
+	}
+	if c.comparesHead() {
+		request.Compared = c.dashedPaths()
+	} else if c.printsRootID() {
+		request.Compared, request.ComparesAny = []string{""}, true
 	}
 	if c.scans { // the shadow has this directory
 		request.Paths = append(request.Paths, c.pathsOf(".")...)
@@ -231,7 +237,7 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 			names = append(names, name+":./")
 		}
 	}
-	if !c.parents { // the worker always makes HEAD ready
+	if !c.parents && !request.Reverts { // the worker always makes HEAD ready
 		isHead := func(name string) bool { return name == "HEAD" }
 		names, targets = slices.DeleteFunc(names, isHead), slices.DeleteFunc(targets, isHead)
 	}
@@ -252,7 +258,13 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 			request.Spans = append(request.Spans, start, ids[start], ids[s.from], s.to, ids[s.to], ids[s.to])
 		}
 	}
+	if request.OnlyPaths {
+		request.Copied = request.Paths
+	} else if c.name == "read-tree" {
+		request.Copied = []string{""}
+	}
 	if c.compares() {
+		request.ComparesAny = hasOption(c.args, "--stdin")
 		if request.Compared = c.comparedPaths(ids); request.Compared == nil {
 			return err
 		}

@@ -19,17 +19,11 @@ func (m *Mount) guessTarget(thread uint32, path string) string {
 	if m.peekStuck {
 		return ""
 	}
-	peeked := make(chan string, 1)
-	go func() { peeked <- m.device.options.PathArgument(thread) }()
-	patience := time.NewTimer(peekPatience)
-	defer patience.Stop()
-	select {
-	case argument := <-peeked:
-		return continuation(path, argument)
-	case <-patience.C:
-		m.peekStuck = true
+	argument, answered := peek(m.device.options.PathArgument, thread, peekPatience)
+	if m.peekStuck = !answered; m.peekStuck {
 		return ""
 	}
+	return continuation(path, argument)
 }
 
 // hasExtension reports whether a name is probably a file's, so that a guess would find nothing below it.

@@ -30,6 +30,8 @@ type Options struct {
 	Owner uint32
 	// Program names a process, given its id in the sandbox.
 	Program func(pid uint32) string
+	// Words returns its arguments. It may block on the mount.
+	Words func(pid uint32) []string
 	// PathArgument guesses the path in the system call that a thread waits in. It may block on the mount.
 	PathArgument func(thread uint32) string
 	// Pause calls a function while none of the sandbox's threads is running, or inside a system call.

@@ -87,7 +87,11 @@ type request struct {
 // dispatch finds a request's node, and turns the outcome of serving it into a status.
 func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.Status {
 	pid := header.Pid
-	r := request{fs: branch.FS{Branch: m.fs.Branch, Program: func() string { return m.device.options.Program(pid) }}}
+	r := request{fs: branch.FS{
+		Branch:  m.fs.Branch,
+		Program: func() string { return m.device.options.Program(pid) },
+		Words:   func() []string { return m.wordsOf(pid) },
+	}}
 	if r = m.locate(r, header.NodeId); r.node == nil {
 		return fuse.Status(syscall.ESTALE)
 	}

@@ -1,0 +1,263 @@
+package gitrepo
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+)
+
+// Git can go back in ways of which no call tells: as another program, from its input, or by an index of the agent's own.
+// So what it writes is judged too. A file is undone if another run has changed it, and git has put it back as it was
+// before the repository took that in, unasked. It stays so whatever is added to it, until it is in a sound state again.
+
+// undoneFiles is what is known of git's writes since the repository first moved.
+type undoneFiles struct {
+	// mu is held while the mount waits.
+	mu    sync.Mutex
+	files map[string]*judgedFile
+	writers
+}
+
+// A judgedFile is one that git has written, staged or been asked for.
+type judgedFile struct {
+	// writer is the last program to change it. byGit says that its state is yet to be judged as git's doing.
+	writer        string
+	byGit, undone bool
+	// trunk is the one that the rest is true of, and landed the file at its tip.
+	trunk  *trunk
+	landed gitformat.Node
+	// behind are its states that lack another run's change. Sound are those that the agent has made or asked for.
+	behind, sound map[gitformat.Node]bool
+}
+
+// judgeFiles does nothing until the repository has moved.
+func (r *Repository) judgeFiles(body func(judgement) error) error {
+	current := r.current.Load()
+	if current == nil || len(current.superseded) == 0 {
+		return nil
+	}
+	r.undone.mu.Lock()
+	defer r.undone.mu.Unlock()
+	if r.undone.files == nil {
+		r.undone.files, r.undone.readers = map[string]*judgedFile{}, map[string]bool{}
+	}
+	return body(judgement{r, current, &r.undone})
+}
+
+// A judgement holds the lock of undoneFiles.
+type judgement struct {
+	*Repository
+	*state
+	*undoneFiles
+}
+
+// NoteChange implements branch.Repository.
+func (r *Repository) NoteChange(by branch.FS, path string, replaces bool) error {
+	return r.judgeFiles(func(j judgement) error {
+		if path == "" {
+			return j.reviewAll()
+		}
+		var name string
+		if by.Program != nil {
+			name = by.Program()
+		}
+		if known := j.files[path]; known == nil && !j.mayBeGit(name) {
+			return nil
+		} else if known != nil && known.writer == name && known.trunk == j.trunk && !replaces {
+			return nil
+		}
+		f, err := j.review(path)
+		if err == nil {
+			f.writer, f.byGit = name, len(f.behind) > 0 && j.mayGoBack(name, by)
+		}
+		return err
+	})
+}
+
+// Undone returns the files in which git has taken back another run's change, in order.
+func (r *Repository) Undone() (paths []string, err error) {
+	err = r.judgeFiles(func(j judgement) error {
+		err := j.reviewAll()
+		paths = slices.DeleteFunc(slices.Sorted(maps.Keys(j.files)), func(path string) bool { return !j.files[path].undone })
+		return err
+	})
+	return paths, err
+}
+
+// restoreUndone takes what Undone has returned for a snapshot.
+func (r *Repository) restoreUndone(paths []string) error {
+	return r.judgeFiles(func(j judgement) error {
+		for _, path := range paths {
+			j.files[path] = &judgedFile{undone: true}
+		}
+		return nil
+	})
+}
+
+// acceptStaged follows a command that may have stored the run's files. Git may write those again as they are now.
+func (r *Repository) acceptStaged() error {
+	if len(r.current.Load().superseded) == 0 {
+		return nil
+	}
+	changed, err := r.changedFiles()
+	return errors.Join(err, r.judgeFiles(func(j judgement) error {
+		paths, err := j.takenIn(changed, j.firstHead())
+		for i := 0; err == nil && i < len(paths); i++ {
+			_, err = j.review(paths[i])
+		}
+		return err
+	}))
+}
+
+// acceptAsked lets git write the files of a commit that the agent has named as a point of the history, where
+// they differ from another's.
+func (c *call) acceptAsked(id, replaced gitformat.ID) error {
+	return c.judgeFiles(func(j judgement) error {
+		paths, err := c.undoneBy(j.trunk, id, replaced, j.firstHead())
+		if errors.Is(err, errNoObject) { // so it is not the trunk's
+			return nil
+		}
+		for _, path := range paths {
+			f, errFile := j.file(path)
+			asked, errNode := j.nodeIn(id, path)
+			if err := errors.Join(errFile, errNode); err != nil {
+				return err
+			}
+			f.sound[asked] = true
+		}
+		return err
+	})
+}
+
+func (j judgement) reviewAll() error {
+	for path, f := range j.files {
+		if !f.byGit && !f.undone {
+			continue
+		}
+		if _, err := j.review(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// review judges the state in which the last writer has left a file.
+func (j judgement) review(path string) (*judgedFile, error) {
+	f, err := j.file(path)
+	if err != nil || len(f.behind) == 0 && !f.undone {
+		return f, err
+	}
+	left := f.landed
+	if mode, content, isOwn := j.Branch.OwnFile(path); isOwn && mode == 0 {
+		left = gitformat.Node{}
+	} else if isOwn {
+		left.Mode = gitformat.ModeOf(mode)
+		if left.ID, err = gitformat.HashFrom(gitformat.KindBlob, content.Size(), content); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case f.sound[left]:
+		f.undone = false
+	case f.byGit && f.behind[left]:
+		f.undone = true
+	case !f.undone:
+		f.sound[left], err = true, j.take(pathBytes/4)
+	}
+	f.writer, f.byGit = noWriter, false
+	return f, err
+}
+
+// noWriter is the name of no program.
+const noWriter = "\x00"
+
+// file returns what is known of one, as it is true of the present trunk.
+func (j judgement) file(path string) (*judgedFile, error) {
+	f := j.files[path]
+	if f == nil {
+		if err := j.take(len(path) + 2*pathBytes); err != nil {
+			return nil, err
+		}
+		f = &judgedFile{}
+		j.files[path] = f
+	}
+	if f.trunk == j.trunk {
+		return f, nil
+	}
+	landed, errLanded := j.nodeIn(j.trunk.tip().id, path)
+	behind, err := j.statesBehind(path)
+	if err := errors.Join(errLanded, err); err != nil {
+		return nil, err
+	}
+	if f.sound == nil || landed != f.landed {
+		f.sound = map[gitformat.Node]bool{landed: true}
+	}
+	f.trunk, f.landed, f.behind = j.trunk, landed, behind
+	return f, nil
+}
+
+// statesBehind returns what a file is in each commit that was left behind before another run changed it.
+func (j judgement) statesBehind(path string) (map[gitformat.Node]bool, error) {
+	if changed, err := j.takenIn([]string{path}, j.firstHead()); len(changed) == 0 {
+		return nil, err
+	}
+	byVersion, states := map[uint64][]gitformat.ID{}, map[gitformat.Node]bool{}
+	for id, version := range j.superseded {
+		byVersion[version] = append(byVersion[version], id)
+	}
+	delete(byVersion, 0) // nothing says what those lack
+	for version, ids := range byVersion {
+		changed, err := j.takenIn([]string{path}, version)
+		for i := 0; err == nil && len(changed) > 0 && i < len(ids); i++ {
+			if _, notCommit := j.readCommit(ids[i]); notCommit != nil {
+				continue
+			}
+			var node gitformat.Node
+			if node, err = j.nodeIn(ids[i], path); err == nil {
+				states[node] = true
+			}
+		}
+		if err != nil && !errors.Is(err, storeclient.ErrCollected) && !errors.Is(err, errNoObject) { // nor can git read those
+			return nil, err
+		}
+	}
+	return states, nil
+}
+
+// firstHead returns the oldest version that the repository has moved on from.
+func (s *state) firstHead() uint64 {
+	first := s.trunk.head
+	for _, version := range s.superseded {
+		if version > 0 {
+			first = min(first, version)
+		}
+	}
+	return first
+}
+
+// takenIn returns those of some files that other runs may have changed since a version.
+func (j judgement) takenIn(paths []string, since uint64) ([]string, error) {
+	rules := j.Rules()
+	paths = slices.DeleteFunc(paths, func(path string) bool { return isNoPath(path) || !rules.CanRead(path) })
+	return j.changedSince(j.trunk, paths, since)
+}
+
+// nodeIn returns the file that a commit has at a path.
+func (r *Repository) nodeIn(commit gitformat.ID, path string) (gitformat.Node, error) {
+	var file gitformat.Node
+	dir := r.treeOf(commit)
+	for name := range strings.SplitSeq(path, "/") {
+		tree, err := r.readTree(dir)
+		if err != nil {
+			return gitformat.Node{}, err
+		}
+		file, dir = tree[name].Split()
+	}
+	return file, nil
+}
