@@ -170,4 +170,6 @@ func (o *Output) load(move *pb.SavedMove) {
 	defer o.wakeAndUnlock()
 	o.start, o.end, o.dropped = list(move.Start), list(move.End), move.OutputDropped
 	o.shown = len(o.start.frames)
+	o.shelve()
+	move.Start, move.End = nil, nil
 }

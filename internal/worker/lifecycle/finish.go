@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
@@ -50,12 +49,11 @@ func (r *Run) sendFinish(e *ending) error {
 		receipt.Ignored, receipt.IgnoredPaths = uint32(w.ignored.Files), r.shown(w.ignored.Names)
 	}
 	receipt.Detail, receipt.Conflicts = summary.Shorten(r.Output.secrets.Mask(detail), detailLength), e.conflicts
-	finish := &pb.Finish{Receipt: receipt}
-	var uploads []storeclient.Upload
-	finish.Output, uploads = r.runBody(uploads, r.Output.encode(nil))
+	output, uploads, err := r.outputBody(nil, nil)
+	finish := &pb.Finish{Receipt: receipt, Output: output, OutputLost: err != nil}
 	finish.KeptChanges, uploads = r.runBody(uploads, kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
-	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, func() {}, request)
+	_, err = r.stageAndCall(r.lease, uploads, &finish.Proofs, func() {}, request)
 	if err = r.concluded(err); r.end != nil || len(uploads) == 0 {
 		return err
 	}

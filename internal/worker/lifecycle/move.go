@@ -189,7 +189,10 @@ func (o *Output) release() {
 func (o *Output) save(move *pb.SavedMove) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.savedFrames = new(len(o.start.frames))
-	move.Start, move.End = &pb.Output{Frames: slices.Clone(o.start.frames)}, (&pb.Output{Frames: o.end.frames}).CloneVT()
+	o.savedFrames = new(o.count())
+	move.Start, move.End = &pb.Output{}, (&pb.Output{Frames: o.end.frames}).CloneVT()
+	for len(move.Start.Frames) < o.count() {
+		move.Start.Frames = append(move.Start.Frames, o.from(len(move.Start.Frames))...)
+	}
 	move.OutputDropped = o.dropped
 }

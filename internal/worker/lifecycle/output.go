@@ -8,7 +8,9 @@ import (
 	"sync"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -28,7 +30,9 @@ type Output struct {
 	secrets *runSecrets // set before anything is written
 
 	mu      sync.Mutex
-	start   frameList // what can be followed live
+	shelf   shelf     // the first frames of the start
+	start   frameList // the rest of what can be followed live. Its size includes shelved
+	shelved int
 	end     frameList // the latest of what followed the start, which only the stored form has
 	dropped bool
 	attempt uint32
@@ -41,18 +45,42 @@ type Output struct {
 	savedFrames *int
 }
 
-// visible returns the frames that followers may be shown.
-func (o *Output) visible() []*pb.Output_Frame {
-	if o.savedFrames != nil {
-		return o.start.frames[:*o.savedFrames]
+// count returns how many frames the start has.
+func (o *Output) count() int { return o.shelf.frames + len(o.start.frames) }
+
+// visible returns how many frames followers may be shown.
+func (o *Output) visible() int { return *cmp.Or(o.savedFrames, new(o.count())) }
+
+// fixed returns how many of the start's frames in memory cannot grow.
+func (o *Output) fixed() int { return max(*cmp.Or(o.savedFrames, &o.shown)-o.shelf.frames, 0) }
+
+// from returns some frames of the start, from one onwards.
+func (o *Output) from(frame int) []*pb.Output_Frame {
+	if frame < o.shelf.frames {
+		return o.shelf.from(frame)
 	}
-	return o.start.frames
+	return o.start.frames[frame-o.shelf.frames:]
 }
 
-// fixed returns how many frames of the start cannot grow.
-func (o *Output) fixed() int { return *cmp.Or(o.savedFrames, &o.shown) }
+// shelve moves each whole batch of the start out of memory.
+func (o *Output) shelve() {
+	for o.start.size-o.shelved >= batchBytes {
+		count := 0
+		for end := o.shelved + batchBytes; o.shelved < end; count++ {
+			o.shelved += frameCost + len(o.start.frames[count].Data)
+		}
+		o.shelf.add(o.start.frames[:count])
+		o.start.frames = slices.Concat(o.start.frames[count:]) // a copy lets the others go
+	}
+}
 
 func (o *Output) hide(tenant func() *api.Tenant) { o.secrets = newRunSecrets(tenant) }
+
+func (o *Output) shelveIn(newFile func() (branch.Spill, error), share memorypool.Share) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.shelf.newFile, o.shelf.share = newFile, share
+}
 
 func (o *Output) setCatchUp(catchUp func()) {
 	o.mu.Lock()
@@ -125,6 +153,7 @@ func (o *Output) add(stderr bool, p []byte) {
 	fits := min(len(p), max(startBytes-o.start.size, 0))
 	o.start.append(stderr, o.attempt, p[:fits], o.fixed())
 	o.end.append(stderr, o.attempt, p[fits:], 0)
+	o.shelve()
 	if o.end.size <= endBytes {
 		return
 	}
@@ -139,7 +168,7 @@ func (o *Output) add(stderr bool, p []byte) {
 
 func (o *Output) wakeAndUnlock() {
 	var wake func()
-	if o.closed || o.shown < len(o.visible()) {
+	if o.closed || o.shown < o.visible() {
 		wake, o.wake = o.wake, nil
 	}
 	o.mu.Unlock()
@@ -152,6 +181,7 @@ func (o *Output) close() {
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
 	o.closed = true
+	o.shelf.close()
 }
 
 // Frames returns the output from a frame onwards. If there is none yet, it returns nil, and
@@ -159,23 +189,26 @@ func (o *Output) close() {
 func (o *Output) Frames(from int, wake func()) *pb.Output {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	frames := o.visible()
-	from = min(from, len(frames))
-	if from == len(frames) && !o.closed && wake != nil {
+	visible := o.visible()
+	from = min(from, visible)
+	if from == visible && !o.closed && wake != nil {
 		o.shown, o.wake = from, wake
 		return nil
 	}
-	end := from
-	for size := 0; end < len(frames) && size < tailBytes; end++ {
-		size += len(frames[end].Data)
+	if o.closed && o.shelf.file != nil && from < o.shelf.frames {
+		return &pb.Output{Unknown: true} // only the stores have it now
 	}
-	o.shown = max(o.shown, end)
-	return &pb.Output{Frames: frames[from:end:end], Done: o.closed && end == len(frames)}
+	frames, count := o.from(from), 0
+	for size := 0; count < min(len(frames), visible-from) && size < tailBytes; count++ {
+		size += len(frames[count].Data)
+	}
+	o.shown = max(o.shown, from+count)
+	return &pb.Output{Frames: frames[:count:count], Done: o.closed && from+count == visible}
 }
 
 // encode returns the stored form of the output so far, followed by a result that is yet to be delivered.
 // A program that submits is still running, so some of what it wrote may be in its pipes, or held back.
-func (o *Output) encode(result []byte) []byte {
+func (o *Output) encode(result []byte) *io.SectionReader {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if catchUp := o.catchUp; catchUp != nil {
@@ -189,11 +222,7 @@ func (o *Output) encode(result []byte) []byte {
 			frames = append(frames, &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: part})
 		}
 	}
-	if len(frames) == 0 {
-		return nil
-	}
-	encoded, _ := (&pb.Output{Frames: frames}).MarshalVT() // it has no field that can fail
-	return encoded
+	return o.shelf.stored(frames)
 }
 
 // ifShort returns the whole output of a run that has ended, unless it is long.

@@ -1,7 +1,10 @@
 package lifecycle
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
@@ -54,15 +59,16 @@ func TestOutputIsBounded(t *testing.T) {
 	for i := range limits.OutputSize / 16 {
 		_, _ = io.WriteString(o.stream(i%2 == 0), "x")
 	}
-	if text := drain(o); len(o.encode(nil)) > limits.OutputSize || !strings.HasSuffix(text, "when the run ends\n") {
-		t.Fatalf("it stores %d bytes, and ends %q", len(o.encode(nil)), text[len(text)-40:])
+	if text := drain(o); o.encode(nil).Size() > limits.OutputSize || !strings.HasSuffix(text, "when the run ends\n") {
+		t.Fatalf("it stores %d bytes, and ends %q", o.encode(nil).Size(), text[len(text)-40:])
 	}
 }
 
 func storedText(t *testing.T, o *Output) string {
 	t.Helper()
 	var stored pb.Output
-	if err := stored.UnmarshalVT(o.encode(nil)); err != nil {
+	encoded, err := io.ReadAll(o.encode(nil))
+	if err := errors.Join(err, stored.UnmarshalVT(encoded)); err != nil {
 		t.Fatal(err)
 	}
 	var text strings.Builder
@@ -103,5 +109,53 @@ func TestAFrameThatWasSeenNeverGrows(t *testing.T) {
 	_, _ = io.WriteString(o.stream(false), "two")
 	if second := o.Frames(1, nil); woken != 1 || string(first.Frames[0].Data) != "one" || string(second.Frames[0].Data) != "two" {
 		t.Fatalf("woken %d times, with %v and %v", woken, first, second)
+	}
+}
+
+func TestLongOutputLeavesMemoryOrIsPaidFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		diskFull, damaged, whole bool
+		pool                     int64
+	}{
+		"on the disk": {whole: true}, "in the pool": {diskFull: true, pool: 4 << 20, whole: true},
+		"nowhere": {diskFull: true, pool: 1 << 20}, "lost by the disk": {damaged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file, err := os.CreateTemp(t.TempDir(), "")
+			if c.diskFull {
+				file.Close()
+			}
+			o, pool := &Output{}, memorypool.NewPool(c.pool)
+			o.shelveIn(func() (branch.Spill, error) { return file, err }, pool.For("red"))
+			var want, followed strings.Builder
+			for i := range 2000 {
+				fmt.Fprintf(io.MultiWriter(&want, o.stream(i%7 == 0)), "%1000d", i)
+			}
+			if held := len(encodeFrames(o.start.frames)); held > batchBytes || (pool.Used() > 0) != c.diskFull {
+				t.Errorf("%d bytes are in memory, and %d borrowed", held, pool.Used())
+			}
+			if c.damaged {
+				_, _ = file.WriteAt([]byte{0}, 5000)
+			}
+			for from := 0; from < o.count(); {
+				for _, frame := range o.Frames(from, nil).Frames {
+					followed.Write(frame.Data)
+					from++
+				}
+			}
+			got := storedText(t, o)
+			if got != followed.String() || (got == want.String()) != c.whole || strings.Contains(got, "dropped") == c.whole {
+				t.Errorf("of %d bytes, %d were stored and %d followed", want.Len(), len(got), followed.Len())
+			}
+			var move pb.SavedMove
+			var arrived Output
+			o.save(&move)
+			if arrived.load(&move); storedText(t, &arrived) != got || arrived.count() != o.count() {
+				t.Error("a move changed it")
+			}
+			if o.close(); pool.Used() != 0 {
+				t.Errorf("%d bytes are still borrowed", pool.Used())
+			}
+		})
 	}
 }

@@ -208,6 +208,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
 	r.tenants = settings.Tenants
 	r.Output.hide(r.currentTenant)
+	r.Output.shelveIn(world{Run: r}.NewSpill, r.host.Memory.For(r.spec.Tenant))
 	r.slack.Start(r.host.Clock.Now())
 	r.snapshotIDs.nonce = nonce
 	r.noteOrigin(verdict.Start)

@@ -75,7 +75,9 @@ func (s *session) submit(staged func()) error {
 	if err := s.claimFamily(submit.Commit); err != nil {
 		return err
 	}
-	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
+	if submit.Output, uploads, err = s.outputBody(uploads, s.result.Bytes()); err != nil {
+		return err
+	}
 
 	sent := s.host.Clock.Now()
 	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
@@ -170,12 +172,26 @@ func (r *Run) place(uploads []storeclient.Upload, upload storeclient.Upload, inl
 
 // runBody is place for bytes that live with the run's receipt. No bytes make no body.
 func (r *Run) runBody(uploads []storeclient.Upload, data []byte) (*pb.Body, []storeclient.Upload) {
-	if len(data) == 0 {
-		return nil, uploads
+	body, uploads, _ := r.placeWithReceipt(uploads, storeclient.Upload{Data: data}, int64(len(data))) // only a Source can fail
+	return body, uploads
+}
+
+// outputBody is runBody for the output so far, followed by a result that is yet to be delivered.
+func (r *Run) outputBody(uploads []storeclient.Upload, result []byte) (*pb.Body, []storeclient.Upload, error) {
+	stored := r.Output.encode(result)
+	return r.placeWithReceipt(uploads, storeclient.Upload{Source: stored}, stored.Size())
+}
+
+func (r *Run) placeWithReceipt(uploads []storeclient.Upload, upload storeclient.Upload, size int64) (*pb.Body, []storeclient.Upload, error) {
+	if size == 0 {
+		return nil, uploads, nil
 	}
-	upload := storeclient.Upload{Shard: keys.ShardOfName(r.spec.Id, r.host.Stores.Shards()), Body: &pb.Body{Size: uint64(len(data))}, Data: data}
-	uploads, _ = r.place(uploads, upload, len(data) <= max(r.host.InlineBytes, inlineOutput)) // only a Source can fail
-	return upload.Body, uploads
+	upload.Shard, upload.Body = keys.ShardOfName(r.spec.Id, r.host.Stores.Shards()), &pb.Body{Size: uint64(size)}
+	uploads, err := r.place(uploads, upload, size <= int64(max(r.host.InlineBytes, inlineOutput)))
+	if err != nil {
+		return nil, nil, err
+	}
+	return upload.Body, uploads, nil
 }
 
 // newReceipt returns the part of a receipt that only the worker knows, whatever the outcome.
