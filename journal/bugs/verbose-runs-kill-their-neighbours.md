@@ -9,4 +9,6 @@
 **Fix.** Output goes to a spill file in batches of 256 KiB, and is followed and staged from there. A batch that the disk refuses is borrowed from the tenant's share of memory. If that refuses too, or the disk damages it, a notice takes its place.
 A run keeps one batch in memory, and its last MiB once it has passed the limit. All runs' input shares an eighth of the worker's memory.
 
+That was not enough: the runs ended together, each read 8 MiB back to stage it, and the worker reached 1.2 GB. So a worker now has about 48 large requests on their way to the stores, and one for each tenant and store besides.
+
 **Test.** `load/verbose-runs-kill-their-neighbours`, `TestLongOutputLeavesMemoryOrIsPaidFor`, `TestTenantsShareTheRoomForInput`.

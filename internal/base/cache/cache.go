@@ -22,6 +22,17 @@ func New[K comparable, V any](capacity int64) *Cache[K, V] {
 	return &Cache[K, V]{young: map[K]item[V]{}, capacity: capacity}
 }
 
+// Resize drops the generations that no longer fit.
+func (c *Cache[K, V]) Resize(capacity int64) {
+	if capacity < c.capacity {
+		c.old = nil
+		if c.weight > capacity/2 {
+			c.young, c.weight = map[K]item[V]{}, 0
+		}
+	}
+	c.capacity = capacity
+}
+
 // Get returns the value for key, and counts as a use of it.
 func (c *Cache[K, V]) Get(key K) (V, bool) {
 	found, ok := c.young[key]

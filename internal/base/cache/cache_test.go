@@ -26,3 +26,15 @@ func TestOldValuesNeverComeBack(t *testing.T) {
 		t.Errorf("a replaced key has the value %d", value)
 	}
 }
+
+func TestShrinkingTakesEffectAtOnce(t *testing.T) {
+	c, table := New[int, int](100), NewTable[int](100, 1, nil)
+	for i := range 10 {
+		c.Put(i, i, 10)
+		table.Put(uint64(i), i, 10)
+	}
+	c.Resize(30)
+	if table.Resize(30); len(c.young)+len(c.old) > 3 || table.count != 3 {
+		t.Errorf("they keep %d and %d items", len(c.young)+len(c.old), table.count)
+	}
+}

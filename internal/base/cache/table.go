@@ -48,6 +48,13 @@ func NewTable[V any](capacity int64, seed uint64, evicted func(V)) *Table[V] {
 // SetCapacity takes effect at the next Put.
 func (t *Table[V]) SetCapacity(capacity int64) { t.capacity = capacity }
 
+// Resize is SetCapacity, but takes effect at once.
+func (t *Table[V]) Resize(capacity int64) {
+	for t.capacity = capacity; t.count > 0 && t.weight > capacity; {
+		t.evict()
+	}
+}
+
 // Clear forgets everything.
 func (t *Table[V]) Clear() {
 	t.slots, t.count, t.weight = nil, 0, 0

@@ -46,14 +46,26 @@ func New(peers *rpc.Pool, config func() *pb.Config, cacheBytes int64) *Client {
 }
 
 func newClient(runtime tasks.Runtime, connect func(string) wire, config func() *pb.Config, cacheBytes int64) *Client {
-	// Each cached path costs the collector time, so past these sizes all goes to the pages of large files.
-	pathBytes, ropeBytes := min(cacheBytes/3*2, 512<<20), min(cacheBytes/6, 128<<20)
+	pathBytes, ropeBytes := divideCache(cacheBytes)
 	return &Client{
 		runtime: runtime, connect: connect, config: config, started: runtime.Now(), phase: int(uint16(runtime.Uint64())),
 		files:  newPathCache(runtime, pathBytes),
 		blocks: newShared[block, []byte](cacheBytes-pathBytes-ropeBytes, 4),
 		ropes:  newShared[string, *ropes](ropeBytes, 1),
 	}
+}
+
+// divideCache leaves the rest to the pages of large files. Each cached path costs the collector time.
+func divideCache(bytes int64) (pathBytes, ropeBytes int64) {
+	return min(bytes/3*2, 512<<20), min(bytes/6, 128<<20)
+}
+
+// ResizeCaches drops what no longer fits in about so many bytes.
+func (c *Client) ResizeCaches(bytes int64) {
+	pathBytes, ropeBytes := divideCache(bytes)
+	c.files.resize(pathBytes)
+	c.blocks.resize(bytes - pathBytes - ropeBytes)
+	c.ropes.resize(ropeBytes)
 }
 
 // Shards returns the number of shards in the cluster, or zero while the configuration is unknown.
@@ -67,6 +79,7 @@ type store struct {
 	// reached is the newest version that it has answered for, and reachedAt is when it first did.
 	reached   atomic.Uint64
 	reachedAt atomic.Int64
+	parcels   parcelCount
 }
 
 // A group is a set of stores that hold the same shards, so that one request can serve all of those.
@@ -145,6 +158,15 @@ func newShared[K comparable, V any](capacity int64, parts int) *shared[K, V] {
 		s.parts[i].Cache = cache.New[K, V](capacity / int64(parts))
 	}
 	return s
+}
+
+func (s *shared[K, V]) resize(capacity int64) {
+	for i := range s.parts {
+		p := &s.parts[i]
+		p.Lock()
+		p.Resize(capacity / int64(len(s.parts)))
+		p.Unlock()
+	}
 }
 
 // lock returns the key's part, locked.

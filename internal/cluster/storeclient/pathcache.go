@@ -51,6 +51,12 @@ func newPathCache(runtime tasks.Runtime, capacity int64) *pathCache {
 	return &pathCache{runtime: runtime, largest: int(capacity / 8), table: table}
 }
 
+func (c *pathCache) resize(capacity int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.table.Resize(capacity)
+}
+
 // FollowChanges lets reads be answered from the cache, with no call. It suits a client that reads all the time, and
 // must come before the first read. A read below the history's horizon may then give its true answer, not ErrCollected.
 func (c *Client) FollowChanges() { c.files.recent = new([1 << 17]uint64) }

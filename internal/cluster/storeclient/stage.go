@@ -85,6 +85,7 @@ type parcel struct {
 type transfer struct {
 	store       *store
 	uploads     []*Upload
+	bytes       uint64
 	next        cursor
 	inFlight    int
 	incarnation uint64
@@ -115,7 +116,7 @@ func (t *transfer) tick(now time.Time, random uint64) {
 		return
 	}
 	if t.restarted {
-		*t = transfer{store: t.store, uploads: t.uploads}
+		*t = transfer{store: t.store, uploads: t.uploads, bytes: t.bytes}
 		return
 	}
 	if t.retryAt.IsZero() {
@@ -152,6 +153,7 @@ func (s *staging) plan(uploads []Upload) error {
 		for _, to := range s.routes.groups[upload.Shard].stores {
 			t := s.transferTo(to)
 			t.uploads = append(slices.Grow(t.uploads, min(usual, len(uploads)-i)), upload)
+			t.bytes += upload.Body.Size
 		}
 	}
 	s.inbox = newInbox[stageAnswer](stageWindow * len(s.transfers))
@@ -194,6 +196,9 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 				awaited = 1
 			}
 		}
+		if !slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.inFlight > 0 }) {
+			s.last = parcel{} // nothing counts it while the staging waits
+		}
 		if s.inbox.await(awaited) {
 			continue
 		}
@@ -225,12 +230,17 @@ func (s *staging) moved() bool {
 func (s *staging) send(number int) (err error) {
 	t, in := &s.transfers[number], s.inbox
 	for t.failure == nil && t.inFlight < stageWindow && t.hasMore() {
+		done, ok := s.takeTurn(t)
+		if !ok {
+			return nil // until an answer or the next tick
+		}
 		from := t.next
 		if len(t.again) > 0 {
 			from, t.again = t.again[0], t.again[1:]
 		}
 		if s.last.from != from || !slices.Equal(s.last.uploads, t.uploads) {
 			if s.last, err = s.parcelOf(t.uploads, from); err != nil {
+				done()
 				return err
 			}
 		}
@@ -238,6 +248,7 @@ func (s *staging) send(number int) (err error) {
 			t.next = s.last.to
 		}
 		send(storeapi.Stage, t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
+			done()
 			in.put(stageAnswer{number, from, reply.GetIncarnation(), err}, err != nil)
 		})
 	}

@@ -39,6 +39,13 @@ type cacheKey struct {
 // NewCache returns a cache of about so many bytes.
 func NewCache(capacity int64) *Cache { return &Cache{values: cache.New[cacheKey, []byte](capacity)} }
 
+// Resize drops what no longer fits.
+func (c *Cache) Resize(capacity int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.values.Resize(capacity)
+}
+
 func (c *Cache) get(key cacheKey) ([]byte, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
