@@ -15,7 +15,7 @@ The worker reads both limits twice a second. A lower limit on all sandboxes is s
 and the hard limit follows once evictions have made them fit. With a run that fills `/dev/shm`, only that run was killed,
 both under `MemoryHigh=700M` and after a change from 2 GiB to 700 MiB.
 
-The collector's target follows the limit. The file cache, the branches' pool and the number of sandboxes do not yet.
+The collector's target follows the limit, as do the file cache, the branches' pool and the number of sandboxes.
 
 ## CPU
 

@@ -1,14 +1,17 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -25,6 +28,46 @@ func branchMemory(memory int64) int64 {
 // cacheBytes is the memory for cached entries and file content.
 func cacheBytes(memory int64) int64 { return min(2<<30, memory/5) }
 
+const cachePerGitCache = 8
+
+// inputBytes is the memory for runs' commands and input.
+func inputBytes(memory int64) int { return int(memory / 8) }
+
+// fit sizes all of those but the caches.
+func (w *worker) fit(memory int64) {
+	sandboxes := cmp.Or(w.node.Settings.Slots, defaultSandboxes(memory))
+	if most := sandbox.Capacity(); sandboxes > most {
+		w.node.Log.Warn("the limit on open files leaves room for fewer sandboxes: raise it with ulimit -Hn or LimitNOFILE", "wanted", sandboxes, "slots", most)
+		sandboxes = most
+	}
+	w.sandboxes.Store(uint32(sandboxes))
+	w.admission.SetSandboxes(sandboxes)
+	w.admission.SetInputRoom(inputBytes(memory))
+	w.branchMemory.Resize(branchMemory(memory))
+}
+
+// A cacheSize follows the worker's memory, and gives way to its runs.
+type cacheSize struct {
+	*worker
+	bytes int64
+}
+
+// fitIn resizes the caches to some bytes, or the nearest that they may have, unless they are about that large already.
+func (c *cacheSize) fitIn(bytes int64) {
+	const leastPart = 16
+	most := cacheBytes(c.runner.Groups().MemoryBytes())
+	bytes, before := min(max(bytes, most/leastPart), most), c.bytes
+	if bytes == before || bytes < most && bytes > before/2 && bytes < 2*before {
+		return
+	}
+	c.bytes = bytes
+	c.stores.ResizeCaches(bytes)
+	c.host.GitCache.Resize(bytes / cachePerGitCache)
+	if bytes < before {
+		debug.FreeOSMemory()
+	}
+}
+
 // A worker with this much memory free is not short of it, however much other programs have taken.
 const ampleBytes = 1 << 30
 
@@ -37,7 +80,16 @@ func (w *worker) shareMemory(ctx context.Context) {
 		return cgroup.Claim{Weight: settings.Tenants[tenant].GetWeight(), HeapBytes: w.branchMemory.For(tenant).Held()}
 	}
 	var failed bool
-	outer := outerLimits{groups: groups, log: w.node.Log}
+	caches := &cacheSize{w, cacheBytes(groups.MemoryBytes())}
+	outer := outerLimits{groups: groups, log: w.node.Log, changed: func(memory int64) {
+		FitHeap(memory)
+		w.fit(memory)
+		caches.fitIn(caches.bytes)
+	}}
+	groups.TrimWith(func(keptBytes int64) {
+		w.runner.TrimIdle(keptBytes)
+		caches.fitIn(min(2*keptBytes, caches.bytes))
+	})
 	for rest := time.Duration(0); groups.Enabled() && sleep.For(ctx, rest); {
 		outer.follow(ctx)
 		var err error
@@ -46,10 +98,12 @@ func (w *worker) shareMemory(ctx context.Context) {
 		}
 		rest = sleep.OnBeat(rest, admission.TickInterval)
 		if failed = err != nil; !failed {
+			w.admission.SetMostMemory(groups.RoomBytes())
 			w.admission.SetFreeMemory(groups.FreeBytes())
 			// No run should be evicted to make room for the worker's garbage.
 			goruntime.TrimHeap(groups.FreeBytes() / 4)
 			w.admission.SetScarce(groups.Scarce())
+			caches.fitIn(max(groups.FreeBytes()/2, caches.bytes))
 		}
 		w.littleFree.Store(!failed && groups.FreeBytes() < min(groups.MemoryBytes()/16, ampleBytes))
 	}
@@ -60,10 +114,11 @@ func FitHeap(memory int64) { goruntime.FitMemory(memory / 8 * 5) }
 
 // outerLimits keeps a worker within the limits of its container or unit, which may change.
 type outerLimits struct {
-	groups *cgroup.Tree
-	log    *slog.Logger
-	read   time.Time
-	failed bool
+	groups  *cgroup.Tree
+	log     *slog.Logger
+	changed func(memory int64)
+	read    time.Time
+	failed  bool
 }
 
 // follow reads the limits at most twice a second.
@@ -80,6 +135,6 @@ func (o *outerLimits) follow(ctx context.Context) {
 	o.failed = err != nil
 	if after := o.groups.MemoryBytes(); after != before {
 		o.log.Info("the limit on this worker's memory has changed", "bytes", after)
-		FitHeap(after)
+		o.changed(after)
 	}
 }

@@ -3,7 +3,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -45,7 +44,7 @@ type worker struct {
 	stores    *storeclient.Client
 	admission *admission.Controller
 	queue     runQueue
-	sandboxes int
+	sandboxes atomic.Uint32
 	cpu       *cpuShares
 	metrics   *metrics
 	crew      workpool.Crew
@@ -78,14 +77,10 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	defer w.runner.Close()
 	memoryBytes := w.runner.Groups().MemoryBytes()
-	w.sandboxes = cmp.Or(n.Settings.Slots, defaultSandboxes(memoryBytes))
-	if most := sandbox.Capacity(); w.sandboxes > most {
-		n.Log.Warn("the limit on open files leaves room for fewer sandboxes: raise it with ulimit -Hn or LimitNOFILE", "wanted", w.sandboxes, "slots", most)
-		w.sandboxes = most
-	}
-	w.admission = admission.New(admission.Options{Cores: goruntime.Cores, Sandboxes: w.sandboxes, MostSandboxes: sandbox.Capacity(), FIFO: n.Settings.FIFO})
+	w.admission = admission.New(admission.Options{Cores: goruntime.Cores, MostSandboxes: sandbox.Capacity(), FIFO: n.Settings.FIFO})
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
-	w.branchMemory = memorypool.NewPool(branchMemory(memoryBytes))
+	w.branchMemory = memorypool.NewPool(0)
+	w.fit(memoryBytes)
 	w.metrics = newMetrics(w)
 
 	// The link outlives ctx, since the last runs need their lease.
@@ -108,7 +103,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	w.host.Lengths = new(lifecycle.AttemptLengths)
 	w.host.WriteTimes = &filetime.Issuer{}
-	w.host.GitCache = gitrepo.NewCache(cacheBytes(memoryBytes) / 8)
+	w.host.GitCache = gitrepo.NewCache(cacheBytes(memoryBytes) / cachePerGitCache)
 	w.host.Invalidations = newInvalidations(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
@@ -147,7 +142,7 @@ func (w *worker) room() disk.Level {
 }
 
 func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
-	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
+	beat.Node.Slots, beat.Use = w.sandboxes.Load(), w.cpu.use()
 	beat.Demands = w.admission.Report()
 	if !w.runner.Groups().Enabled() && !w.node.Settings.NoCgroups {
 		beat.Note = "no cgroups: memory is limited only per process, and CPU is not weighted"

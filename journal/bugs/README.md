@@ -621,3 +621,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A gateway that was cut off kept its queues](cut-off-scheduler-keeps-the-queue.md) | queue | fixed |
 | [A tree's id was no read (partly open)](tree-id-is-no-read.md) | git | open |
 | [Git undid other runs' commits in ways that the worker was not told of](unseen-git-undoes-rivals.md) | git | fixed |
+| [A run was killed to make room for idle sandboxes](idle-sandboxes-evict-a-lone-run.md) | memory | fixed |
+| [A worker was killed after its memory was lowered](lowered-limit-kills-the-worker.md) | memory | fixed |
+| [One run from each tenant overfilled a worker](one-run-each-overfills-a-worker.md) | memory | fixed |
+| [Runs' output got their neighbours killed](verbose-runs-kill-their-neighbours.md) | memory | fixed |

@@ -47,6 +47,10 @@ type Tree struct {
 	// limited is whether any tenant may have a memory limit. Only ShareMemory uses it.
 	limited   bool
 	freeBytes atomic.Int64
+	roomBytes int64
+	trimIdle  func(keptBytes int64)
+	// trimmedAt is the most that has been free since the last trim.
+	trimmedAt int64
 
 	usage     treeUsage
 	sandboxes atomic.Uint64

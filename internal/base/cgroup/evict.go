@@ -18,6 +18,9 @@ import (
 // The rule names no size. It gives a lone tenant eight ninths of whatever the worker's own heap and the machine's other
 // programs leave, and of several workers on one machine, the one whose tenants hold the most is short first.
 //
+// What serves no run goes first: idle sandboxes, the worker's caches, and what ended sandboxes have left. Freeing those
+// takes time, so they are cut down to a part of what is free each time that this falls, from long before it is short.
+//
 // A program can take memory faster than a worker is sure to notice, so the kernel enforces two limits behind the rule.
 // A tenant past its share may not take the last sixteenth: what the kernel then kills is that tenant's. And at the
 // limit on all sandboxes together the kernel kills nothing, but has them wait: see limitAll.
@@ -26,6 +29,8 @@ const (
 	heldPerFree = 8
 	// While tenants hold under a quarter of what is free, they are not told apart.
 	calmFreePerHeld = 4
+	// Past that, each thing that serves no run may hold a quarter of what is free.
+	freePerIdle = 4
 	// fillRate is about the most bytes that one core can take in a second.
 	fillRate                  = 4 << 30
 	shortestRest, longestRest = 10 * time.Millisecond, 250 * time.Millisecond
@@ -52,10 +57,16 @@ type holder struct {
 // heapBytes is the sum of all claims'.
 func (t *Tree) ShareMemory(heapBytes int64, claim func(tenant string) Claim) (rest time.Duration, err error) {
 	held, free, err := t.room()
+	if err == nil && t.trimIsDue(held+heapBytes, free) {
+		t.trim(free/freePerIdle, claim)
+		held, free, err = t.room()
+		t.trimmedAt = free
+	}
 	if err != nil {
 		return longestRest, err
 	}
 	t.freeBytes.Store(free)
+	t.roomBytes = held + free
 	held += heapBytes
 	rest = time.Duration(float64(free-held/heldPerFree) / fillRate / float64(runtime.NumCPU()) * float64(time.Second))
 	rest = min(max(rest, shortestRest), longestRest)
@@ -83,6 +94,45 @@ func (t *Tree) ShareMemory(heapBytes int64, claim func(tenant string) Claim) (re
 	t.limited = !calm || err != nil
 	return rest, err
 }
+
+// TrimWith gives ShareMemory a way to free the worker's idle sandboxes and its caches, each down to some bytes.
+// trim must return only once that is done. Only ShareMemory's goroutine may call this.
+func (t *Tree) TrimWith(trim func(keptBytes int64)) { t.trimIdle = trim }
+
+func (t *Tree) trimIsDue(held, free int64) bool {
+	if held < free/calmFreePerHeld {
+		t.trimmedAt = unlimited
+		return false
+	}
+	t.trimmedAt = max(t.trimmedAt, free)
+	return free < t.trimmedAt/4*3 || held > heldPerFree*free
+}
+
+func (t *Tree) trim(keptBytes int64, claim func(string) Claim) {
+	if t.trimIdle != nil {
+		t.trimIdle(keptBytes)
+	}
+	holders := t.holders(claim)
+	inSandboxes, left := map[*holder]int64{}, int64(0)
+	for _, h := range holders {
+		for _, s := range h.sandboxes {
+			inSandboxes[h] += t.version.held(s.path(memory, ""))
+		}
+		left += max(h.inGroup-inSandboxes[h], 0)
+	}
+	for _, h := range holders {
+		// A tenant's own programs might not fit under the low limit, and the kernel frees its leftovers for those anyway.
+		if left > keptBytes && inSandboxes[h] < h.inGroup/2 {
+			limit := cmp.Or(h.memoryLimit, unlimited)
+			left -= h.dropLeftovers(inSandboxes[h])
+			t.limited = true
+			_ = h.limitMemory(limit) // ShareMemory tries again
+		}
+	}
+}
+
+// RoomBytes returns what sandboxes held and could have taken when ShareMemory last looked. Only its goroutine may ask.
+func (t *Tree) RoomBytes() int64 { return t.roomBytes }
 
 // FreeBytes returns how much more memory sandboxes could have taken when ShareMemory last looked.
 func (t *Tree) FreeBytes() int64 { return t.freeBytes.Load() }

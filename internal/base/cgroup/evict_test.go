@@ -111,6 +111,13 @@ func TestWhoIsEvicted(t *testing.T) {
 		m.tree.memoryBounds = []bound{{container, m.tree.memoryBytes}}
 		m.kills("a300")
 	})
+	t.Run("nobody for memory that the worker can free", func(t *testing.T) {
+		m := newMachine(t)
+		m.start("a", 600)
+		m.available(20)
+		m.tree.TrimWith(func(int64) { m.available(200) })
+		m.kills("")
+	})
 	t.Run("nobody for memory that has no sandbox", func(t *testing.T) {
 		m := newMachine(t)
 		m.start("gone", 800)

@@ -18,14 +18,22 @@ const (
 	// A burst may be unlike the runs before it. So until they stop growing, runs claim at least unknownBytes,
 	// except for as many as their tenant usually ends in usualTicks.
 	unknownBytes = 256 << 20
+	// A tenant's only sandbox never waits if it is known to need no more than smallBytes.
+	smallBytes = 32 << 20
+	// It is taken to be like the last one for this long.
+	knownTicks = 5 * memoryTicks
 )
 
 type memory struct {
 	// total is what runs hold and could take. It is zero until it has been measured.
-	total   float64
+	total float64
+	// most, unless zero, bounds the total, in which a run's last sample may stand for memory that is free again.
+	most    float64
 	claimed float64
-	scarce  bool
-	short   bool // see SetShort
+	// kept is for the tenant that has waited longest for its only sandbox. Those above their parts leave it free.
+	kept   float64
+	scarce bool
+	short  bool // see SetShort
 }
 
 // A memoryAccount is about one tenant's sandboxes.
@@ -35,6 +43,9 @@ type memoryAccount struct {
 	// usual is the mean peak of those that have ended, as of a tick.
 	usual       float64
 	asOf, ended int
+	// last is the peak of the latest that has ended, at a tick.
+	last   float64
+	lastAt int
 }
 
 // sizes sums up some sandboxes that have been measured.
@@ -65,6 +76,16 @@ func (c *Controller) SetFreeMemory(bytes int64) {
 	for _, l := range c.active {
 		c.memory.total += l.memory.all.bytes
 	}
+	if c.memory.most > 0 {
+		c.memory.total = min(c.memory.total, c.memory.most)
+	}
+}
+
+// SetMostMemory takes what sandboxes hold and could take, as measured at one moment. It comes before SetFreeMemory.
+func (c *Controller) SetMostMemory(bytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.memory.most = float64(bytes)
 }
 
 // SetScarce says whether sandboxes hold enough of the memory for each to be worth measuring.
@@ -99,7 +120,7 @@ func (t *Ticket) releaseMemory() {
 	m.ended++
 	m.fade(c.ticks)
 	average(&m.usual, t.footprint.peak, m.ended)
-	t.footprint = footprint{}
+	m.last, m.lastAt, t.footprint = t.footprint.peak, c.ticks, footprint{}
 	c.updateClaim(t.line)
 }
 
@@ -118,6 +139,9 @@ func (c *Controller) expectedBytes(l *line) float64 {
 func (c *Controller) claim(l *line, more int) float64 {
 	q, each := &l.queues[sandboxes], c.expectedBytes(l)
 	runs := float64(q.placed + more)
+	if runs == 1 && l.memory.grown.count == 0 {
+		each = max(each, l.memory.last)
+	}
 	unknown := max(runs-l.memory.grown.count-q.ends.at(c.ticks)*usualTicks, 0)
 	return runs*each + unknown*max(unknownBytes-each, 0)
 }
@@ -128,15 +152,65 @@ func (c *Controller) updateClaim(l *line) {
 	l.memory.claimed = claimed
 }
 
-// hasMemory is always true for a tenant's first sandbox, which others' long runs would otherwise keep out for good.
 func (c *Controller) hasMemory(q *queue) bool {
-	if q.kind == inline || q.placed == 0 || c.memory.total == 0 {
+	if q.kind == inline || c.memory.total == 0 {
 		return true
 	}
 	l := q.line
 	needed := c.memory.claimed - l.memory.claimed + c.claim(l, 1)
-	return needed <= memoryCapacity*c.memory.total ||
+	if q.placed == 0 {
+		return needed <= memoryLimit*c.memory.total || c.firstMayOverdraw(q)
+	}
+	return needed+c.memory.kept <= memoryCapacity*c.memory.total ||
 		needed <= memoryLimit*c.memory.total && l.memory.claimed < c.memoryPart(l)
+}
+
+// firstMayOverdraw reports whether a tenant's only sandbox starts though its claim does not fit.
+func (c *Controller) firstMayOverdraw(q *queue) bool {
+	l := q.line
+	size := max(c.expectedBytes(l), l.memory.last)
+	switch {
+	case c.pools[sandboxes].used == 0, c.memory.claimed < size/4: // to wait would gain it little
+		return true
+	case len(q.attempts) > 0 && q.attempts[0].urgent: // the others may be waiting for it
+		return true
+	case l.memory.ended > 0 && size <= smallBytes, !c.knowsSize(l) && c.hasRoomForATrial():
+		return true
+	case !c.knowsSize(l):
+		size = unknownBytes
+	}
+	// Others' long runs must not keep it from its part for good. Any eviction falls on one that has more.
+	return size <= c.memoryPart(l) && q.waited(c.progress) > usualWait
+}
+
+func (c *Controller) knowsSize(l *line) bool {
+	return l.memory.ended > 0 && c.ticks-l.memory.lastAt < knownTicks
+}
+
+// hasRoomForATrial reports whether a tenant of which nothing is known may start a sandbox. Such go one at a time, and
+// each is taken to be like the others of its kind, once there are several.
+func (c *Controller) hasRoomForATrial() bool {
+	var trials sizes
+	for _, l := range c.active {
+		if m := &l.memory; !c.knowsSize(l) && l.queues[sandboxes].placed == 1 {
+			if m.grown.count == 0 {
+				return false
+			}
+			trials = sizes{trials.count + 1, trials.bytes + m.grown.bytes}
+		}
+	}
+	return trials.count < 2 || trials.mean() <= smallBytes || c.memory.claimed+trials.mean() <= memoryLimit*c.memory.total
+}
+
+// keepMemory is called at each tick.
+func (c *Controller) keepMemory() {
+	c.memory.kept = 0
+	oldest := math.MaxInt
+	for _, l := range c.active {
+		if q := &l.queues[sandboxes]; q.placed == 0 && q.arrived() < oldest && !c.hasMemory(q) {
+			oldest, c.memory.kept = q.arrived(), c.claim(l, 1)
+		}
+	}
 }
 
 // fitsBesideSleepers reports whether all of a tenant's runs sleep and have stopped growing, and memory is free for one

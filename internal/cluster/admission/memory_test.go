@@ -1,6 +1,11 @@
 package admission
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
 
 const megabyte, workerBytes = 1 << 20, 4000 * megabyte
 
@@ -92,5 +97,74 @@ func TestATenantsFirstRunDoesNotWaitForMemory(t *testing.T) {
 	m.offerAs(Offer{Tenant: "small", Sandbox: true}, 2, 0)
 	if started := m.started("small"); started != 1 {
 		t.Errorf("%d of its runs started", started)
+	}
+}
+
+func TestTenantsOnlyRunsWaitIfTheyDoNotFit(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		m, sizes := computingModel(), map[string]int64{}
+		m.SetFreeMemory(workerBytes)
+		for i := range 30 {
+			tenant := fmt.Sprint("team", i)
+			if sizes[tenant] = 250 * megabyte; known {
+				m.learn(tenant, sizes[tenant])
+			}
+		}
+		for tenant := range sizes {
+			m.offerAs(Offer{Tenant: tenant, Sandbox: true}, 1, 0)
+		}
+		for ended := range len(sizes) {
+			m.fill(sizes)
+			m.Tick()
+			if held := m.fill(sizes); held > workerBytes*7/8 || held == 0 {
+				t.Fatalf("known %v: after %d runs, %d MB are held", known, ended, held/megabyte)
+			}
+			m.endOldest()
+		}
+	}
+}
+
+func TestALargeOnlyRunGetsTheMemoryThatComesFree(t *testing.T) {
+	m, sizes := computingModel(), map[string]int64{"flood": 200 * megabyte}
+	m.SetFreeMemory(workerBytes)
+	m.learn("large", workerBytes/2)
+	m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 100, 0)
+	m.fill(sizes)
+	m.offerAs(Offer{Tenant: "large", Sandbox: true}, 1, 0)
+	for ended := 0; m.started("large") == 0; ended++ {
+		if m.Tick(); ended > 10 {
+			t.Fatal("the flood keeps it out")
+		}
+		m.endOldest()
+		m.fill(sizes)
+	}
+	if held := m.fill(sizes); held+workerBytes/2 > workerBytes*7/8 {
+		t.Errorf("it started beside %d MB", held/megabyte)
+	}
+}
+
+// learn has an idle worker end one run of some size.
+func (m *model) learn(tenant string, bytes int64) {
+	m.offerAs(Offer{Tenant: tenant, Sandbox: true}, 1, 0)
+	m.queue[0].ticket.Holds(bytes, true)
+	m.endOldest()
+}
+
+func (m *model) endOldest() {
+	first := m.queue[0]
+	m.queue = m.queue[1:]
+	first.ticket.Done()
+}
+
+func TestTenantsShareTheRoomForInput(t *testing.T) {
+	m := computingModel()
+	m.SetInputRoom(8 * megabyte)
+	for i, tenant := range []string{"first", "second"} {
+		for range 10 {
+			m.Offer(&Offer{Tenant: tenant, Bytes: megabyte, Start: func(*Ticket) {}, Refuse: func(*pb.Refusal) {}})
+		}
+		if m.lines[tenant].bytes != 8*megabyte>>i {
+			t.Errorf("the %s tenant holds %d bytes", tenant, m.lines[tenant].bytes)
+		}
 	}
 }

@@ -27,10 +27,27 @@ const (
 // placesAhead returns how many runs may wait for places, however slowly those come free.
 func (c *Controller) placesAhead(q *queue) int { return max(shortestPlaceQueue, int(2*c.places(q))) }
 
+// SetInputRoom takes how much input all runs may hold. Past that, a tenant may still take up to an equal part of it.
+func (c *Controller) SetInputRoom(bytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.inputRoom = bytes
+}
+
+func (c *Controller) hasInputRoom(l *line, bytes int) bool {
+	if l.bytes == 0 || l.bytes+bytes <= c.inputRoom/len(c.active) {
+		return true
+	}
+	for _, other := range c.active {
+		bytes += other.bytes
+	}
+	return bytes <= c.inputRoom
+}
+
 // refusal returns nil if a run may join a queue.
 func (c *Controller) refusal(q *queue, offer *Offer) *pb.Refusal {
 	l, least := q.line, shortestQueue
-	if l.bytes+offer.Bytes > inputBytes {
+	if l.bytes+offer.Bytes > inputBytes || !offer.Restart && !c.hasInputRoom(l, offer.Bytes) {
 		return &pb.Refusal{Quota: "input_bytes", RetryAfterMs: retryAfterMs, Detail: fmt.Sprintf(
 			"the runs of tenant %s hold %d MiB of commands and input on one worker", l.tenant, l.bytes>>20)}
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -191,4 +192,22 @@ func (p *pool) evict(unwanted func(*sandbox) bool) {
 	})
 	p.mu.Unlock()
 	evicted.Wait()
+}
+
+// shrink discards idle sandboxes, largest first, until they hold no more than some bytes of memory.
+func (p *pool) shrink(keptBytes int64) {
+	p.mu.Lock()
+	idle := slices.Clone(p.idle)
+	p.mu.Unlock()
+	unwanted := map[*sandbox]int64{}
+	for _, s := range idle {
+		unwanted[s] = s.group.HeldBytes()
+	}
+	slices.SortFunc(idle, func(a, b *sandbox) int { return cmp.Compare(unwanted[a], unwanted[b]) })
+	for _, s := range idle {
+		if keptBytes -= unwanted[s]; keptBytes >= 0 {
+			delete(unwanted, s)
+		}
+	}
+	p.evict(func(s *sandbox) bool { return unwanted[s] > 0 })
 }

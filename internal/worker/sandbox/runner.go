@@ -166,6 +166,9 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 // Groups returns the tenants' CPU groups, for weights and usage.
 func (r *Runner) Groups() *cgroup.Tree { return r.groups }
 
+// TrimIdle discards idle sandboxes until they hold no more than some bytes of memory.
+func (r *Runner) TrimIdle(keptBytes int64) { r.pool.shrink(keptBytes) }
+
 // Close kills every sandbox and removes the cgroups.
 func (r *Runner) Close() error {
 	r.mu.Lock()
