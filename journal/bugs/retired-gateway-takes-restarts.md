@@ -6,6 +6,6 @@
 
 **Cause.** The gateway handed its requests over only on SIGTERM, when the others already refused its calls.
 
-**Fix.** There are always [two copies](detached-run-has-one-copy.md). A gateway that is drained also hands everything over, and the leader removes it only once it says so, stops or is lost. That covers a successor that was added a moment before. Removal takes about two seconds longer.
+**Fix.** There are always [two copies](detached-run-has-one-copy.md). A gateway that is drained also hands everything over, and the leader removes it only once it says so, stops or is lost. That covers a successor that was added a moment before. Its queues move at the drain, or their commits would keep the removal waiting. Removal waits for two heartbeats and up to a second more.
 
 **Test.** `faults/health/retired-gateway-takes-restarts.sh` and `TestAGatewayIsRemovedOnlyOnceItHasHandedOver`.

@@ -24,7 +24,7 @@ const (
 
 var (
 	errTenantChanged = errors.New("the tenant was changed meanwhile")
-	errKeepsRequests = errors.New("no other gateway has taken the requests of its runs yet")
+	errHandingOver   = errors.New("it still executes a run, or has requests that no other gateway has taken")
 )
 
 func (l *Leader) configure(change *pb.Configure) *pb.Response {
@@ -47,7 +47,7 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 	if err != nil {
 		response.Status, response.Error = pb.Response_INVALID, err.Error()
 	}
-	if errors.Is(err, errTenantChanged) || errors.Is(err, errScanAgain) || errors.Is(err, errKeepsRequests) {
+	if errors.Is(err, errTenantChanged) || errors.Is(err, errScanAgain) || errors.Is(err, errHandingOver) {
 		response.Status = pb.Response_CONFLICT
 	}
 	return response
@@ -132,13 +132,14 @@ func (nm *nodeManager) removeNode(name string) error {
 			return fmt.Errorf("%s still has shard %d: drain it, and wait until its shards have moved", name, i)
 		}
 	}
-	if runs := s.runs.on(name); len(runs) > 0 {
-		return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, runs[0].Run)
-	}
+	runs := s.runs.on(name)
 	if node := s.nodes[name]; node.GetRole() == roleGateway && node.Draining && !node.Lost && !node.Stopping {
-		if beat := nm.members[name].heartbeat; beat == nil || beat.KeepsRequests {
-			return fmt.Errorf("%s cannot be removed: %w", name, errKeepsRequests)
+		if beat := nm.members[name].heartbeat; beat == nil || beat.KeepsRequests || len(runs) > 0 {
+			return fmt.Errorf("%s cannot be removed yet: %w", name, errHandingOver)
 		}
+	}
+	if len(runs) > 0 {
+		return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, runs[0].Run)
 	}
 	nm.forget(&pb.Reconfigured{RemoveNode: name})
 	return nil

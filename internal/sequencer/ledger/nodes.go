@@ -118,7 +118,7 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	node.Lost, node.Draining = false, draining
 	node.Stopping = beat.Stopping || !fresh && known.Stopping
 	node.Stall, node.Excluded = known.GetStall(), known.GetExcluded()
-	node.Schedules = node.Schedules && !node.Excluded && !node.Stopping
+	node.Schedules = node.Schedules && !nm.yieldsQueues(node)
 	node.ForeignVersion = nm.rollback.foreignVersion(node.Name)
 	if !node.EqualVT(known) {
 		nm.reconfigure(&pb.Reconfigured{SetNode: node})
@@ -258,4 +258,10 @@ func (nm *nodeManager) findLowDisks() string {
 		}
 	}
 	return ""
+}
+
+// yieldsQueues reports whether a gateway must leave the scheduling to others.
+func (nm *nodeManager) yieldsQueues(gateway *pb.Node) bool {
+	stays := func(other *pb.Node) bool { return other.Schedules && !other.Lost && !other.Draining }
+	return gateway.Excluded || gateway.Stopping || gateway.Draining && slices.ContainsFunc(nm.state.config.Nodes, stays)
 }

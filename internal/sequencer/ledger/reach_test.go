@@ -55,3 +55,15 @@ func TestAGatewayWithNoStoresKeepsItsQueuesUnlessAnotherIsSound(t *testing.T) {
 	same(t, c.stalled(), "g*")
 	same(t, c.follower.nodes["g"].Schedules, false)
 }
+
+func TestADrainedGatewaySchedulesOnlyWhileNoOtherDoes(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.bootReady("g", roleGateway, 2)
+	c.bootReady("h", roleGateway, 3)
+	c.configure(&pb.Configure{DrainNode: "g"}).ok()
+	c.pass(time.Second)
+	same(t, c.follower.nodes["g"].Schedules, false)
+	c.stop("h")
+	c.pass(2 * runLease)
+	same(t, c.follower.nodes["g"].Schedules, true)
+}
