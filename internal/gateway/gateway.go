@@ -98,8 +98,8 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 	prefix, handler := apiconnect.NewBranchyardHandler(g,
 		connect.WithCodec(codec.Binary{Requests: true}), connect.WithCodec(codec.JSON("json")), connect.WithCodec(codec.JSON("json; charset=utf-8")),
 		connect.WithCompressMinBytes(64<<10), connect.WithReadMaxBytes(codec.MaxMessage),
-		connect.WithInterceptors(outcomes{g.metrics}))
-	n.HTTP.Handle(prefix, g.authenticated(handler))
+		connect.WithInterceptors(outcomes{g.metrics}, meter{}))
+	n.HTTP.Handle(prefix, g.authenticated(metered(processPools(), handler)))
 	dashboard.Mount(n.HTTP, n.Settings.HTTPAddress)
 	if err := n.Listen(); err != nil {
 		return err

@@ -68,8 +68,11 @@ func (e *execution) keep(kept *keptRequest) {
 		return
 	}
 	g.metrics.kept.Inc()
+	memory, owner, size := processPools()[forRequests], kept.request.Owner(), int64(kept.request.SizeVT())
+	memory.Force(owner, size) // it was accepted, so it can only keep later ones out
 	go func() {
 		defer g.metrics.kept.Dec()
+		defer memory.Give(owner, size)
 		defer g.standingBy.Delete(key)
 		// Waiting at the worker costs one call, where the leader would have to be asked every few seconds.
 		if slices.ContainsFunc(g.link.Config().Nodes, func(n *pb.Node) bool { return n.Address == kept.placedOn && !n.Lost }) {

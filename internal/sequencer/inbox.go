@@ -5,12 +5,49 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/batching"
+	"github.com/branchyard/branchyard/internal/base/budget"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // maxWaitingCalls is reached only if the core is stuck. Its callers are then sent to look for another leader.
 const maxWaitingCalls = 1 << 20
+
+const (
+	// A call is taken to hold callBytes, and decodedPerByte times its encoded size.
+	callBytes, decodedPerByte = 1 << 10, 3
+	// Calls above largeCall share other memory than the rest, so that they keep no small one out.
+	largeCall = 64 << 10
+	// refusalDelay paces a caller whose call has no room, since it sends that again at once.
+	refusalDelay = 100 * time.Millisecond
+)
+
+// callMemory bounds what calls hold, wherever they wait, from their arrival until they are answered. Their callers may be long gone.
+type callMemory struct{ small, large *budget.Pool }
+
+func newCallMemory(memory int64) callMemory {
+	return callMemory{budget.New(memory / 4), budget.New(memory / 4)}
+}
+
+type handler = func(*pb.Request, func(*pb.Response, error))
+
+// bound returns handle, made to turn away the calls that their tenant has no room for.
+func (m callMemory) bound(handle handler) handler {
+	return func(request *pb.Request, reply func(*pb.Response, error)) {
+		pool, tenant, bytes := m.small, request.Tenant, int64(callBytes+decodedPerByte*request.SizeVT())
+		if bytes > largeCall && request.GetHeartbeat() == nil {
+			pool = m.large
+		}
+		if !pool.TryTake(tenant, bytes) {
+			time.AfterFunc(refusalDelay, func() { reply(&pb.Response{Status: pb.Response_NOT_LEADER}, nil) })
+			return
+		}
+		handle(request, func(response *pb.Response, err error) {
+			pool.Give(tenant, bytes)
+			reply(response, err)
+		})
+	}
+}
 
 // fullBatch calls share the cost of a log entry well enough, and wait for no more.
 const fullBatch = 64

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/batching"
@@ -57,4 +58,30 @@ func TestInboxDefersOnlyWithinSlack(t *testing.T) {
 			t.Fatalf("%s: took %d, and the rest (%v) is due in %v", step.name, taken, waiting, dueIn)
 		}
 	}
+}
+
+func TestALeaderThatAnswersNothingHoldsABoundedAmount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memory, size = 64 << 20, 1 << 20
+		var open []func(*pb.Response, error)
+		handle := newCallMemory(memory).bound(func(_ *pb.Request, reply func(*pb.Response, error)) { open = append(open, reply) })
+		taken := func(tenant string, size int) bool {
+			answers := make(chan *pb.Response, 1)
+			request := &pb.Request{Tenant: tenant, Call: &pb.Request_GetRun{GetRun: &pb.GetRun{Run: string(make([]byte, size))}}}
+			handle(request, func(response *pb.Response, _ error) { answers <- response })
+			time.Sleep(time.Second)
+			return len(answers) == 0 || (<-answers).Status != pb.Response_NOT_LEADER
+		}
+		for taken("flood", size) {
+			if len(open) > memory/size/4 {
+				t.Fatalf("it holds %d calls", len(open))
+			}
+		}
+		if !taken("flood", 1) || !taken("", 1) {
+			t.Error("a small call was turned away")
+		}
+		if open[0](&pb.Response{}, nil); !taken("flood", size) || !taken("quiet", size) {
+			t.Error("a call was turned away, though its tenant had room")
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/internal/base/batching"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
@@ -78,7 +79,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	p.publishFeed()
 	p.metrics = newMetrics(n.Metrics, p.core.log)
-	leaderclient.Sequence.HandleAsync(n.Server, p.handle)
+	leaderclient.Sequence.HandleAsync(n.Server, newCallMemory(cgroup.MemoryLimit()).bound(p.handle))
 	logfeed.Feed.Handle(n.Server, p.serveFeed)
 	Group.Handle(n.Server, p.serveGroup)
 	p.servePeers()

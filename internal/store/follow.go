@@ -22,6 +22,8 @@ const (
 	// A reply holds about feedBytes of the store's part of the log, or catchUpBytes while it catches up.
 	// More than that is a backlog.
 	feedBytes, catchUpBytes = 1 << 20, 4 << 20
+	// A value in the log is written under its name, and again in the history.
+	rowsPerByte = 2
 	// nearby is how many log entries a shard may trail the store's furthest one, and still share its feed.
 	nearby = 256
 	// leaderPatience is how long a store feeds from the leader before it tries for a follower again.
@@ -32,12 +34,12 @@ const (
 	retryDelay    = 20 * time.Millisecond
 )
 
-// A follower pulls the log for some shards. A store has two: one for the shards at the front, and one
-// for any that are far behind, so that rebuilding a shard does not hold back those that serve.
+// A follower pulls the log for some shards. A store has three: for the shards at the front, for any that are far behind,
+// and for any that are stuck. So rebuilding a shard does not hold back those that serve, and a stuck one holds back neither.
 type follower struct {
 	*server
-	front bool
-	done  *atomic.Uint64 // counts its steps
+	front, stuck bool
+	done         *atomic.Uint64 // counts its steps
 
 	turn     int // which sequencer feeds it
 	switched time.Time
@@ -77,7 +79,10 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			if f.copyFarBehind(r, request, reply.CommitIndex) {
 				continue
 			}
-			if f.complain("applying the log", f.apply(ctx, r, request, reply)) {
+			if err := f.apply(ctx, r, request, reply); f.complain("applying the log", err) {
+				if errors.Is(err, errDiskFull) {
+					f.haltedAt.Store(time.Now().UnixNano())
+				}
 				sleep.For(ctx, 10*retryDelay)
 			} else {
 				f.noteCurrent(r, request.Shards, reply.CommitIndex)
@@ -144,7 +149,7 @@ func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
 	}
 	request := &pb.FeedRequest{FromIndex: highest + 1, MaxBytes: feedBytes}
 	for _, shard := range progress {
-		if near := shard.AppliedIndex+nearby >= highest; near == f.front {
+		if near, stuck := shard.AppliedIndex+nearby >= highest, f.shards[shard.Shard].stuck(); stuck == f.stuck && (stuck || near == f.front) {
 			request.Shards, request.FromIndex = append(request.Shards, shard.Shard), min(request.FromIndex, shard.AppliedIndex+1)
 			if !f.shards[shard.Shard].current.Load() {
 				request.MaxBytes = catchUpBytes
@@ -168,9 +173,15 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 		f.brake.begin(reply)
 		defer func() { f.brake.end(time.Now()) }()
 	}
+	size := 0
 	for _, entry := range reply.Entries {
-		f.overdrawn.Add(int64(len(entry.Batch)))
+		size += len(entry.Batch)
 	}
+	if err := f.checkRoom(rowsPerByte*size, mayFree); err != nil && size > 0 {
+		return err
+	}
+	f.overdrawn.Add(int64(size))
+	f.unsynced.Add(int64(rowsPerByte * size))
 	var expected <-chan time.Time
 	for patient := reply.ThroughIndex+nearby >= reply.CommitIndex; ; {
 		synced := f.stager.synced.next()
@@ -196,14 +207,16 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 				return errDiskFull
 			}
 			f.overdrawn.Add(int64((&pb.Pieces{Pieces: pieces}).SizeVT()))
-			return r.Stage(pieces)
+			return f.ifRoom(mayFree, r.Stage)(pieces)
 		}))
 		if err != nil {
 			return err
 		} else if len(lacking) == len(missing) {
 			// Peers that are far ahead may have collected it, and then their rows are the way forward.
+			for _, piece := range lacking {
+				f.orderCopy(copyOrder{piece.Shard, request.FromIndex, copyRest})
+			}
 			piece := lacking[0]
-			f.orderCopy(copyOrder{piece.Shard, request.FromIndex, copyRest})
 			return fmt.Errorf("no store that answers has body %d.%d of shard %d", piece.Serial, piece.Ordinal, piece.Shard)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 const briefNames = 64
 
 func (s *server) handle() {
+	s.node.Server.DropsReplies = true
 	s.serveLookups()
 	s.serveReceipts()
 	s.serveScans()
@@ -33,9 +34,9 @@ func (s *server) handle() {
 	serve(s, storeapi.State, (*replica.Replica).State)
 	serve(s, storeapi.Fetch, (*replica.Replica).Fetch)
 	serve(s, storeapi.Copy, func(r *replica.Replica, request *pb.CopyRequest) (*pb.CopyReply, error) {
-		s.copiedAt.Store(time.Now().UnixNano())
 		page, err := r.Copy(request)
 		if err == nil {
+			s.shards[request.Shard].copiedAt.Store(time.Now().UnixNano())
 			page.Rest = s.throttle.notePage(time.Now())
 		}
 		return page, err

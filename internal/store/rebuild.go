@@ -50,6 +50,11 @@ type standing struct {
 	movedAt atomic.Int64  // when it last made headway before that, in Unix nanoseconds
 	// lagSince is when it fell far behind while it was current, or zero.
 	lagSince atomic.Int64
+	// stuckAt is when its last copy failed, or zero if it has made headway since. mostPages is how far such copies have got.
+	stuckAt, mostPages atomic.Int64
+	steps              atomic.Uint64 // as last reported
+	copiedAt           atomic.Int64  // when a peer last asked for a page of its rows
+	live               replica.Live  // see reached; only tidy uses it
 }
 
 // worthCopying is asked of a shard that is far behind.
@@ -73,6 +78,14 @@ func (s *standing) forget() {
 	s.tried.Store(false)
 	s.current.Store(false)
 	s.copied.Store(0)
+	s.unstick()
+}
+
+func (s *standing) stuck() bool { return s.stuckAt.Load() != 0 }
+
+func (s *standing) unstick() {
+	s.stuckAt.Store(0)
+	s.mostPages.Store(0)
 }
 
 // A copyOrder asks for a shard from a peer that has reached an index.
@@ -125,6 +138,7 @@ func (s *server) noteCurrent(r *replica.Replica, shards []uint32, committed uint
 			continue
 		}
 		standing := &s.shards[shard.Shard]
+		standing.unstick()
 		if standing.movedAt.Store(time.Now().UnixNano()); shard.AppliedIndex >= committed {
 			standing.tried.Store(false)
 			standing.copied.Store(0)
@@ -149,18 +163,13 @@ func (s *server) rebuild(ctx context.Context, r *replica.Replica) {
 			for {
 				select {
 				case order := <-s.copies:
-					started := time.Now()
-					if err := s.copyShard(ctx, r, order); err != nil {
-						s.shards[order.shard].copied.Store(0)
-						s.complain(fmt.Sprint("copying shard ", order.shard), err)
-						sleep.For(ctx, order.rest)
-					} else {
-						s.node.Log.Info("copied a shard", "shard", order.shard, "took", time.Since(started))
-						s.metrics.rebuilds.Inc()
-					}
-					s.shards[order.shard].copying.Store(false)
-					s.readers.retry()
-					s.assigned.fire()
+					rest := s.carryOut(ctx, r, order)
+					copiers.Go(func() {
+						sleep.For(ctx, rest)
+						s.shards[order.shard].copying.Store(false)
+						s.readers.retry()
+						s.assigned.fire()
+					})
 				case <-ctx.Done():
 					return
 				}
@@ -170,9 +179,24 @@ func (s *server) rebuild(ctx context.Context, r *replica.Replica) {
 	copiers.Wait()
 }
 
+func (s *server) carryOut(ctx context.Context, r *replica.Replica, order copyOrder) (rest time.Duration) {
+	standing, started := &s.shards[order.shard], time.Now()
+	if err := s.copyShard(ctx, r, order); err != nil {
+		standing.copied.Store(0)
+		standing.stuckAt.Store(time.Now().UnixNano())
+		s.complain(fmt.Sprint("copying shard ", order.shard), err)
+		return order.rest
+	}
+	standing.unstick()
+	s.node.Log.Info("copied a shard", "shard", order.shard, "took", time.Since(started))
+	s.metrics.rebuilds.Inc()
+	return 0
+}
+
 // copyShard stays with one peer for as long as that gives pages, since a peer that is being copied starts no collection.
 func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOrder) error {
 	rebuild, advanced := r.NewRebuild(order.shard), time.Now()
+	standing, pages := &s.shards[order.shard], int64(0)
 	for {
 		err, hopeless := errors.New("it has no other replica"), true
 		peers := s.peers(order.shard)
@@ -180,10 +204,13 @@ func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOr
 			done := false
 			for err = nil; err == nil && !done; {
 				if done, err = s.copyPage(ctx, r, rebuild, order.index, peer, i == len(peers)-1); err == nil {
-					advanced = time.Now()
+					if advanced, pages = time.Now(), pages+1; pages > standing.mostPages.Load() {
+						standing.mostPages.Store(pages)
+						standing.stuckAt.Store(0)
+					}
 					s.steps.catchUp.Add(1)
-					s.shards[order.shard].movedAt.Store(advanced.UnixNano())
-					s.shards[order.shard].copied.Store(rebuild.Target())
+					standing.movedAt.Store(advanced.UnixNano())
+					standing.copied.Store(rebuild.Target())
 				}
 			}
 			if err == nil {
@@ -191,7 +218,8 @@ func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOr
 			}
 			hopeless = hopeless && errors.Is(err, replica.ErrOvertaken)
 		}
-		if hopeless || rebuild.Target() == 0 || errors.Is(err, replica.ErrNotHeld) || time.Since(advanced) > copyPatience || !sleep.For(ctx, retryDelay) {
+		if hopeless || rebuild.Target() == 0 || errors.Is(err, replica.ErrNotHeld) || errors.Is(err, errDiskFull) ||
+			time.Since(advanced) > copyPatience || !sleep.For(ctx, retryDelay) {
 			return err
 		}
 	}
@@ -212,12 +240,16 @@ func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *repl
 	if err != nil {
 		return false, err
 	}
-	if lacking, err := s.fetch(ctx, missing, counting(&s.steps.catchUp, r.Restore)); err != nil {
+	if lacking, err := s.fetch(ctx, missing, counting(&s.steps.catchUp, s.ifRoom(canWait, r.Restore))); err != nil {
 		return false, err
 	} else if len(lacking) > 0 {
 		return false, fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)
 	}
 	s.restAfter(ctx, rebuild.Request().Shard, page, time.Since(started))
+	if err := s.checkRoom(page.SizeVT(), canWait); err != nil {
+		return false, err
+	}
+	s.unsynced.Add(int64(page.SizeVT()))
 	return rebuild.Add(page)
 }
 

@@ -37,6 +37,7 @@ const namesPart = 16
 var errClosed = errors.New("the store is starting or stopping")
 
 type server struct {
+	space
 	node     *node.Node
 	disk     *disk.Patient
 	link     atomic.Pointer[leaderclient.Link]
@@ -64,10 +65,6 @@ type server struct {
 	warmed     atomic.Bool   // the cache has been filled, as far as new runs wait for it
 	placedBy   atomic.Uint64 // the epoch of the last configuration whose shards were taken on and dropped
 	starved    atomic.Bool   // a read has waited long for its version
-	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
-	level      atomic.Int32  // a disk.Level
-	free       atomic.Int64  // bytes
-	overdrawn  atomic.Int64  // bytes applied since the disk was last seen to have room
 	attended   atomic.Uint64 // how many findings of damage came before the last attempt at repair
 	trouble    atomic.Pointer[trouble]
 }
@@ -105,10 +102,12 @@ func Serve(stop context.Context, n *node.Node) error {
 // run opens the replica and drives it until ctx ends or it turns out to be damaged.
 func (s *server) run(parent context.Context) error {
 	s.measureDisk()
+	usage, _ := s.disk.GetDiskUsage(s.node.Dir) // measureDisk has complained
 	options := replica.Options{
 		Shards: s.node.Settings.Shards, NameBytes: cgroup.MemoryLimit() / namesPart, Seed: rand.Uint64(), Incarnation: s.incarnation, Log: s.node.Log,
+		SpareBytes: int64(disk.Spare(usage)),
 	}
-	r, err := replica.Open(s.disk, filepath.Join(s.node.Dir, dataDir), options)
+	r, err := replica.Open(&compactingFS{FS: s.disk, server: s}, filepath.Join(s.node.Dir, dataDir), options)
 	if err != nil {
 		return err
 	}
@@ -117,7 +116,8 @@ func (s *server) run(parent context.Context) error {
 	var loops sync.WaitGroup
 	front := &follower{server: s, front: true, done: &s.steps.front}
 	behind := &follower{server: s, done: &s.steps.catchUp}
-	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.rebuild, s.stager.run, s.persist, s.settle, s.repair, s.warm, s.tidy} {
+	stuck := &follower{server: s, stuck: true, done: &s.steps.catchUp}
+	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, stuck.run, s.rebuild, s.stager.run, s.persist, s.settle, s.repair, s.warm, s.tidy} {
 		loops.Go(func() { loop(ctx, r) })
 	}
 	for !r.Broken() && onBeat(ctx, beat) {

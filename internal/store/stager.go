@@ -23,15 +23,10 @@ const (
 	crowdedBytes, tenantBytes, maxBytes = 256 << 20, 16 << 20, 1 << 30
 )
 
-var (
-	errCrowded  = errors.New("the store has too much waiting to be staged")
-	errDiskFull = errors.New("the store's disk is full")
-)
+var errCrowded = errors.New("the store has too much waiting to be staged")
 
 // A stager syncs whatever has arrived during the previous sync as one group, taking from tenants in fair order.
 type stager struct {
-	unmeasured int // bytes that run has written since it last found room
-
 	server *server
 	wake   chan struct{}
 	synced signal
@@ -161,19 +156,6 @@ func (s *stager) run(ctx context.Context, r *replica.Replica) {
 	}
 }
 
-// checkRoom keeps bodies out of the last of the disk, which the store needs to free any. They come faster than its usual looks.
-func (s *stager) checkRoom(size int) error {
-	const lookEvery = 1 << 20
-	if s.unmeasured += size; s.unmeasured < lookEvery {
-		return nil
-	}
-	if level, _, _ := disk.MeasureAfter(s.server.disk, s.server.node.Dir, uint64(size)); level == disk.Full { // the write reports a disk that cannot be measured
-		return errDiskFull
-	}
-	s.unmeasured = 0
-	return nil
-}
-
 func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 	pieces := make([]*pb.Piece, 0, 4*len(calls))
 	accepted, size := calls[:0], 0
@@ -188,10 +170,7 @@ func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 		return
 	}
 	reply := &pb.StageReply{Incarnation: r.Incarnation()}
-	err := s.checkRoom(size)
-	if err == nil {
-		err = r.Stage(pieces)
-	}
+	err := s.server.ifRoom(canWait, r.Stage)(pieces)
 	s.server.complain("staging", err)
 	s.synced.fire()
 	for _, call := range accepted {

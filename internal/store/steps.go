@@ -36,5 +36,9 @@ func (s *server) describeProgress(shards []*pb.ShardProgress) {
 		if standing.copying.Load() || shard.AppliedIndex+nearby < highest {
 			shard.Steps = s.steps.catchUp.Load()
 		}
+		if since(&standing.stuckAt) < troubleLasts { // it has had its turn, and waits behind nobody
+			shard.Steps = standing.steps.Load()
+		}
+		standing.steps.Store(shard.Steps)
 	}
 }

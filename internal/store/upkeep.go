@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"time"
@@ -27,10 +28,7 @@ const (
 	checkInterval = 10 * time.Minute
 	// After each step of such a pass the store rests this many times as long as the step took.
 	idleRest, busyRest = 50, 3
-	// maxOverdraft is how many bytes of log and bodies a store with a full disk still applies. If every replica
-	// fills at once, that takes them to the last commit, so the head can still be read.
-	maxOverdraft = 16 << 20
-	// copyGrace is how long after a peer's last request for rows no collection starts.
+	// copyGrace is how long after a peer's last request for a shard's rows that is not collected, unless room is short.
 	copyGrace = 10 * time.Second
 	// After a start, new runs wait for this many steps of filling the cache at most. Their misses would take longer.
 	warmSteps = 128
@@ -43,40 +41,17 @@ func onBeat(ctx context.Context, interval time.Duration) bool {
 	return sleep.For(ctx, interval-time.Since(firstBeat)%interval)
 }
 
-// room returns the disk's level. At disk.Low the leader refuses new runs. At disk.Full the store stops
-// staging and copying, and soon applying, which leaves Pebble room to finish its writes.
-func (s *server) room() disk.Level { return disk.Level(s.level.Load()) }
-
-// halted reports whether a full disk has stopped the store from following the log.
-func (s *server) halted() bool { return s.room() == disk.Full && s.overdrawn.Load() > maxOverdraft }
-
-func (s *server) measureDisk() {
-	level, free, err := disk.Measure(s.disk, s.node.Dir)
-	if s.complain("measuring the disk", err) {
-		return
-	}
-	if disk.Level(s.level.Swap(int32(level))) != level {
-		s.link.Load().Poke()
-	}
-	s.free.Store(int64(free))
-	s.metrics.freeBytes.Set(float64(free))
-	if level != disk.Full {
-		s.overdrawn.Store(0)
-	}
-	if level == disk.Fine {
-		s.complain("keeping room in reserve", s.disk.Reserve(s.node.Dir))
-	}
-}
-
 // persist keeps the durable indexes moving, and deletes data that was set aside once it is all replaced.
 func (s *server) persist(ctx context.Context, r *replica.Replica) {
 	for synced, replaced := time.Now(), false; onBeat(ctx, movingSyncInterval); {
 		moving := slices.ContainsFunc(s.config().Shards, func(shard *pb.Shard) bool { return len(shard.Joining)+len(shard.Leaving) > 0 })
 		whole := s.ready.Load() && len(r.Progress()) > 0
 		// Only what has been synced can be collected, so a disk that lacks room is synced sooner.
+		unsynced := s.unsynced.Load()
 		if time.Since(synced) < syncInterval && !moving && s.room() == disk.Fine || s.complain("syncing", r.Sync()) {
 			continue
 		}
+		s.unsynced.Add(-unsynced)
 		synced = time.Now()
 		if whole && !replaced {
 			replaced = !s.complain("deleting damaged data", s.deleteSetAside())
@@ -103,7 +78,7 @@ func (s *server) repair(ctx context.Context, r *replica.Replica) {
 		s.complain("writing a checkpoint", r.Checkpoint())
 		findings := r.Condition().Findings
 		damaged := r.Damaged()
-		lacking, err := s.fetch(ctx, damaged, r.Restore)
+		lacking, err := s.fetch(ctx, damaged, s.ifRoom(canWait, r.Restore))
 		if s.complain("repairing bodies", err) {
 			continue
 		}
@@ -170,7 +145,7 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 		scrub := r.NewScrub(check)
 		scrub.Room = func() (int64, bool) { return s.free.Load(), s.room() != disk.Fine }
 		failed := s.complain("scrubbing", s.pace(ctx, r, unwatched, scrub.Step))
-		s.measureDisk()
+		s.compact(ctx, r)
 		if more = !failed && scrub.More(); failed {
 			sleep.For(ctx, tidyInterval)
 		} else if check {
@@ -182,16 +157,52 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 }
 
 func (s *server) collect(ctx context.Context, r *replica.Replica) {
+	live := s.askLive(ctx)
 	for _, shard := range r.Progress() {
-		if time.Since(time.Unix(0, s.copiedAt.Load())) < copyGrace {
-			return
+		if since(&s.shards[shard.Shard].copiedAt) < copyGrace && s.room() == disk.Fine {
+			continue
 		}
-		collection, err := r.NewCollection(shard.Shard)
+		collection, err := r.NewCollectionOf(shard.Shard, s.shards[shard.Shard].reached(live, shard.AppliedIndex))
 		if err == nil {
 			collection.MayWrite = func() bool { return s.room() != disk.Full }
 			err = s.pace(ctx, r, false, collection.Step)
 		}
 		s.complain("collecting garbage", err)
+	}
+}
+
+// askLive returns the leader's word on what is live, once a store that keeps up has got that far. Without it, less is collected.
+func (s *server) askLive(ctx context.Context) replica.Live {
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	response, _ := s.link.Load().Call(ctx, &pb.Request{Call: &pb.Request_Inspect{Inspect: &pb.Inspect{LiveSerials: true}}})
+	if len(response.GetLiveSerials()) == 0 || !sleep.For(ctx, beat) {
+		return replica.Live{}
+	}
+	return replica.Live{Index: response.GetIndex(), Horizon: response.GetHorizon(), Serials: response.GetLiveSerials()}
+}
+
+// reached returns live, but with the runs of an earlier answer while a shard has yet to apply that one's index.
+func (s *standing) reached(live replica.Live, applied uint64) replica.Live {
+	if earlier := s.live; applied < live.Index && earlier.Index > 0 {
+		if applied >= earlier.Index {
+			s.live = live
+		}
+		earlier.Horizon = live.Horizon
+		return earlier
+	}
+	s.live = live
+	return live
+}
+
+// compact frees the space of deleted rows, for as long as the disk lacks room.
+func (s *server) compact(ctx context.Context, r *replica.Replica) {
+	started := time.Now()
+	for _, shard := range rand.Perm(len(s.shards)) { // those that do not fit must not always come first
+		if s.measureDisk(); s.room() == disk.Fine || ctx.Err() != nil || time.Since(started) > tidyInterval {
+			return
+		}
+		s.complain("compacting rows", r.Compact(ctx, uint32(shard)))
 	}
 }
 

@@ -625,3 +625,11 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A worker was killed after its memory was lowered](lowered-limit-kills-the-worker.md) | memory | fixed |
 | [One run from each tenant overfilled a worker](one-run-each-overfills-a-worker.md) | memory | fixed |
 | [Runs' output got their neighbours killed](verbose-runs-kill-their-neighbours.md) | memory | fixed |
+| [The log grows behind a stuck replica](log-grows-behind-a-stuck-replica.md) | core | fixed |
+| [One tenant's reads kill every gateway](reads-kill-every-gateway.md) | memory | fixed |
+| [A copy fills a disk for good](copy-fills-a-disk-for-good.md) | stores | fixed |
+| [A full store never hears of `retain`](full-store-never-hears-of-retain.md) | stores | fixed |
+| [One idle branch keeps a failed import on the disks](live-run-keeps-failed-import.md) | stores | fixed |
+| [One of two stores never drains](store-of-two-never-drains.md) | stores | fixed |
+| [Stuck copies block every repair](stuck-copies-block-every-repair.md) | stores | fixed |
+| [`retain` makes a store of values grow](retain-does-not-free-values.md) | stores | fixed |

@@ -28,8 +28,9 @@ type Patient struct {
 	log     *slog.Logger
 	waiting atomic.Int32
 
-	mutex   sync.Mutex
-	reserve vfs.File
+	mutex    sync.Mutex
+	reserve  vfs.File
+	reserved atomic.Int64 // its size
 }
 
 // NewPatient wraps a file system.
@@ -57,8 +58,15 @@ func (p *Patient) Reserve(dir string) error {
 		p.reserve = nil
 		return err
 	}
-	return errors.Join(p.Remove(path), p.reserve.Preallocate(0, int64(min(usage.TotalBytes/reservePart, maxReserve))))
+	size := int64(min(usage.TotalBytes/reservePart, maxReserve))
+	if err = errors.Join(p.Remove(path), p.reserve.Preallocate(0, size)); err == nil {
+		p.reserved.Store(size)
+	}
+	return err
 }
+
+// Reserved returns how many bytes are set aside.
+func (p *Patient) Reserved() int64 { return p.reserved.Load() }
 
 // Release gives up the reserve, and reports whether there was one.
 func (p *Patient) Release() bool {
@@ -69,6 +77,7 @@ func (p *Patient) Release() bool {
 	}
 	_ = p.reserve.Close() // it holds nothing
 	p.reserve = nil
+	p.reserved.Store(0)
 	return true
 }
 

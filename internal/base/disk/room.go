@@ -24,22 +24,23 @@ const (
 )
 
 // Measure returns the level of the disk that holds dir, and its free bytes.
-func Measure(fs vfs.FS, dir string) (Level, uint64, error) { return MeasureAfter(fs, dir, 0) }
-
-// MeasureAfter is Measure for when so many more bytes have been written.
-func MeasureAfter(fs vfs.FS, dir string, bytes uint64) (Level, uint64, error) {
+func Measure(fs vfs.FS, dir string) (Level, uint64, error) {
 	usage, err := fs.GetDiskUsage(dir)
-	usage.AvailBytes -= min(bytes, usage.AvailBytes)
-	switch low := min(usage.TotalBytes/10, 2<<30); {
+	switch {
 	case err != nil:
 		return Fine, 0, err
-	case usage.AvailBytes < low/8:
+	case usage.AvailBytes < Spare(usage):
 		return Full, usage.AvailBytes, nil
-	case usage.AvailBytes < low:
+	case usage.AvailBytes < margin(usage):
 		return Low, usage.AvailBytes, nil
 	}
 	return Fine, usage.AvailBytes, nil
 }
+
+func margin(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/10, 2<<30) }
+
+// Spare returns how many bytes are free when a disk becomes Full.
+func Spare(usage vfs.DiskUsage) uint64 { return margin(usage) / 8 }
 
 // TakesFiles says why no file can be made in dir, though its disk may have bytes to spare.
 func TakesFiles(dir string) error {

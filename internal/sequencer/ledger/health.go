@@ -30,6 +30,7 @@ type nodeHealth struct {
 	monitor  health.Monitor
 	verdicts map[string]health.Verdict // those that are not the zero value
 	shards   map[holding]health.Progress
+	reach    map[string]storeReach
 }
 
 // A holding is one store's copy of one shard.
@@ -52,6 +53,7 @@ func (nm *nodeManager) judgeHealth(elapsed time.Duration) {
 	nodes, stalled := nm.state.config.Nodes, nm.watchShards(elapsed)
 	nm.watchFollowers(elapsed, stalled)
 	nm.watchReach(stalled)
+	nm.watchStoreReach(elapsed, stalled)
 	observations := make([]health.Observation, len(nodes))
 	for i, node := range nodes {
 		observations[i] = nm.observe(node, stalled[node.Name])

@@ -10,6 +10,9 @@ const listedRuns = 100_000
 
 func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 	s := l.state
+	if inspect.LiveSerials && l.nodes.wentBack() == "" && !l.nodes.rollback.unheard { // a log in doubt must delete nothing
+		return &pb.Response{LiveSerials: s.runs.liveSerials(), Horizon: s.marks.Horizon}
+	}
 	if l.nodes.use = nil; inspect.UseOnly {
 		return &pb.Response{Use: l.nodes.recentUse()}
 	}

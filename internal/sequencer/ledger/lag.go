@@ -15,11 +15,10 @@ import (
 // The log is kept until a majority of each shard's replicas has it, and one quick replica is enough for runs to go on.
 // So two slow ones would let it grow until a disk is low. Instead new runs are refused once a majority has lost a
 // certain amount of ground. That is counted from the closest that a store has been since it started or came back.
-// One that is down has lost none, nor has one that is far behind and gaining, or that came back and has to copy
+// One that is far behind and gaining has lost none, nor has one that came back and has to copy
 // its shards. But a store that was keeping up copies because it is slow, so that is no excuse.
 //
-// While a replica is down, one slow one is enough. One that is stuck is not: refusing runs would not help it, and
-// would stop those that do not need its shards.
+// A store that is down has lost all that it lacks, since the log waits for it as for one that is slow or stuck.
 //
 // The tenant that commits the most for its weight is refused first. Lighter ones follow as more ground is lost, and at twice the amount all.
 
@@ -27,27 +26,18 @@ const (
 	defaultLagBytes = 512 << 20
 	// recordBytes is about what a record takes in the log, apart from bodies and values.
 	recordBytes = 128
-	// A store that has applied nothing for this long is stuck, and not slow.
-	advanceLasts = 3 * time.Second
 )
 
 // lag is what a leader knows of how far behind the stores are.
 type lag struct {
-	logged   uint64   // bytes, in this term
-	offsets  []offset // back to where the log can be trimmed
-	closest  map[*member]uint64
-	advances map[*member]lastAdvance
-	loads    map[*tenant]load
+	logged  uint64   // bytes, in this term
+	offsets []offset // back to where the log can be trimmed
+	closest map[*member]uint64
+	loads   map[*tenant]load
 
 	slow     []string // the replicas of one shard, if they are a majority
 	lost     uint64   // the least ground that a majority of those has lost
 	heaviest float64
-}
-
-// A lastAdvance is the sum of a store's applied indexes, and when that last changed.
-type lastAdvance struct {
-	applied uint64
-	at      time.Duration
 }
 
 // An offset says how many bytes had been logged by an index.
@@ -77,50 +67,24 @@ func (nm *nodeManager) measureLag(elapsed time.Duration) {
 		g.offsets = g.offsets[1:]
 	}
 	lost := nm.groundLost()
-	down, advancing := nm.storeStates()
 	g.slow, g.lost = nil, 0
-	for _, shard := range s.config.Shards {
-		slow := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return lost[name] <= nm.options.LagBytes })
-		spare := len(shard.Replicas) / 2 // how many a majority can do without
-		if len(slow) <= spare {
-			slow = slices.DeleteFunc(slow, func(name string) bool { return !advancing[name] })
-			for _, name := range shard.Replicas {
-				if down[name] {
-					spare--
-				}
+	for i, shard := range s.config.Shards {
+		lostBy := func(name string) uint64 {
+			if s.nodes[name].GetLost() {
+				return g.behind(nm.progress(name, i).GetAppliedIndex(), s.index)
 			}
+			return lost[name]
 		}
-		if spare >= 0 && len(slow) > spare {
-			sort.SliceStable(slow, func(i, j int) bool { return lost[slow[i]] > lost[slow[j]] })
-			if least := lost[slow[spare]]; least > g.lost {
+		slow := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return lostBy(name) <= nm.options.LagBytes })
+		spare := len(shard.Replicas) / 2 // how many a majority can do without
+		if len(slow) > spare {
+			sort.SliceStable(slow, func(i, j int) bool { return lostBy(slow[i]) > lostBy(slow[j]) })
+			if least := lostBy(slow[spare]); least > g.lost {
 				g.slow, g.lost = slow, least
 			}
 		}
 	}
 	nm.weighLoads(elapsed)
-}
-
-// storeStates returns the stores that are down, and those that have lately applied some of the log.
-func (nm *nodeManager) storeStates() (down, advancing map[string]bool) {
-	down, advancing = map[string]bool{}, map[string]bool{}
-	advances := map[*member]lastAdvance{}
-	for _, node := range nm.state.config.Nodes {
-		if node.Role != roleStore {
-			continue
-		}
-		m := nm.members[node.Name]
-		var applied uint64
-		for _, shard := range m.heartbeat.GetShards() {
-			applied += shard.GetAppliedIndex()
-		}
-		last := nm.lag.advances[m]
-		if applied != last.applied {
-			last = lastAdvance{applied, nm.clock}
-		}
-		advances[m], down[node.Name], advancing[node.Name] = last, node.Lost, nm.clock-last.at < advanceLasts
-	}
-	nm.lag.advances = advances
-	return down, advancing
 }
 
 // groundLost returns how many bytes further behind each store is than it has been.

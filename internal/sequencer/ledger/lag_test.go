@@ -73,6 +73,8 @@ func (r *storeRace) cutOff(seconds int) {
 	r.stop("s3")
 	r.run(seconds, 0, 0)
 	r.beats = append(r.beats, r.stores["s2"], r.stores["s3"])
+	r.pass(time.Second)
+	clear(r.refused) // see TestTheLogStopsGrowingBehindAMajorityThatIsStuckOrDown
 }
 
 func (r *storeRace) offer(tenant string) {
@@ -127,13 +129,26 @@ func TestTheLogKeepsToASlowReplicaWhileAnotherIsDown(t *testing.T) {
 	}
 }
 
+func TestTheLogStopsGrowingBehindAMajorityThatIsStuckOrDown(t *testing.T) {
+	for _, down := range [][]string{{"s3"}, {"s2", "s3"}} {
+		r := newStoreRace(t)
+		r.run(3, 100, 100)
+		for _, name := range down {
+			r.stop(name)
+		}
+		r.run(4, 0, 0)
+		same(t, len(r.refused), 0)
+		r.run(26, 0, 0)
+		same(t, r.refused["quiet"], 0)
+		if behind := r.run(120, 0, 0); behind > 250 || r.refused["quiet"] == 0 {
+			t.Errorf("with %v down the log holds %d commits, and the refusals were %v", down, behind, r.refused)
+		}
+	}
+}
+
 func TestNothingIsRefusedForAReplicaThatIsAloneDownOrRebuilding(t *testing.T) {
 	for name, trial := range map[string]func(*storeRace){
 		"one is stuck": func(r *storeRace) { r.run(30, 0, 100) },
-		"one is stuck and one down": func(r *storeRace) {
-			r.stop("s3")
-			r.run(30, 0, 0)
-		},
 		"two restarted and are copying": func(r *storeRace) {
 			r.stores["s2"], r.stores["s3"] = r.boot("s2", roleStore, 21), r.boot("s3", roleStore, 22)
 			r.run(1, 0, 0)

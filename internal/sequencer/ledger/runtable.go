@@ -161,6 +161,19 @@ func (t *runTable) logged(serial uint64) *run {
 // all yields the runs, oldest first. The caller may end any of them.
 func (t *runTable) all() iter.Seq[*run] { return t.between(0, t.nextSerial) }
 
+// liveSerials returns Response.LiveSerials, and touches no run.
+func (t *runTable) liveSerials() []uint64 {
+	serials := make([]uint64, 0, t.count+1)
+	for number, page := range t.pages {
+		for i := 0; page != nil && i < pageRuns; i++ {
+			if page.runs[i] != nil {
+				serials = append(serials, (t.firstPage+uint64(number))*pageRuns+uint64(i))
+			}
+		}
+	}
+	return append(serials, t.nextSerial)
+}
+
 // between is all for the serials from first to before end.
 func (t *runTable) between(first, end uint64) iter.Seq[*run] {
 	return func(yield func(*run) bool) {

@@ -15,6 +15,15 @@ type move struct {
 
 // stores describes every store for package placement.
 func (nm *nodeManager) stores() (stores []placement.Store) {
+	stuck := map[string]*placement.ShardSet{}
+	for h, progress := range nm.health.shards {
+		if progress.Waited() < shardStallAfter {
+			continue
+		} else if stuck[h.store] == nil {
+			stuck[h.store] = &placement.ShardSet{}
+		}
+		(*stuck[h.store])[h.shard] = true
+	}
 	for _, node := range nm.state.config.Nodes {
 		if node.Role != roleStore {
 			continue
@@ -23,6 +32,7 @@ func (nm *nodeManager) stores() (stores []placement.Store) {
 		store := placement.Store{
 			Name: node.Name, Machine: pb.Machine(node.Address), Zone: node.Zone, Down: node.Lost,
 			Draining: node.Draining, DiskLow: nm.isLow(node.Name), Excluded: node.Excluded, Suspect: verdict.Suspect,
+			Stuck: stuck[node.Name],
 		}
 		switch {
 		case verdict.Failed:
@@ -60,7 +70,7 @@ func (nm *nodeManager) tendShards() {
 		return
 	}
 	config := nm.state.config
-	shards := placement.Next(config.Shards, nm.stores(), nm.caughtUp)
+	shards := placement.Next(config.Shards, nm.stores(), nm.takesOver)
 	if !slices.Equal(shards, config.Shards) {
 		nm.reconfigure(&pb.Reconfigured{Shards: shards})
 	}

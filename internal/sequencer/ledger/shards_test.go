@@ -161,3 +161,17 @@ func TestTheLogIsKeptForACopyHoweverLongItTakes(t *testing.T) {
 	c.follow(2 * time.Minute)
 	same(t, c.follower.TrimBelow() > copied, true)
 }
+
+func TestAStoreThatIsTooFullToFollowStartsAfresh(t *testing.T) {
+	c := withStores(t, 3)
+	c.follow(5 * time.Second)
+	c.start("a").submit(nil).commits()
+	c.beatOf("s3").DiskLow = true
+	c.follow(time.Minute, "s2", "s3")
+	same(t, c.layout(), "map[s1:12 s2:12 s3:12] 0")
+	c.follow(time.Minute, "s3")
+	same(t, c.layout(), "map[s1:12 s2:12] 0")
+	c.beatOf("s3").DiskLow = false
+	c.follow(time.Minute)
+	same(t, c.layout(), "map[s1:12 s2:12 s3:12] 0")
+}

@@ -13,6 +13,9 @@ import (
 // it takes a replica's place in one record, and that replica is leaving. From that record on, stage proofs
 // need a majority of the new replicas. Bodies committed before it may be only on the old ones, so the leaver
 // serves until every new replica has made the log durable past the swap. A shard makes one move at a time.
+//
+// A replica that has failed for lack of room leaves even if no store can take its place, once the others are a sound majority.
+// It counts for nothing as it is, and may need room to apply the very records that would free some. It joins again when it has room.
 
 // joinsPerStore bounds the shards that one store copies at once.
 const joinsPerStore = 4
@@ -59,19 +62,26 @@ func Next(shards []*pb.Shard, stores []Store, caughtUp func(shard int, store str
 		behind := func(name string) bool { return !caughtUp(i, name) }
 		switch {
 		case len(shard.Joining) > 0:
-			next[i] = p.continueJoin(shard, groups[i], behind)
+			next[i] = p.continueJoin(i, shard, groups[i], behind)
 		case len(shard.Leaving) > 0 && !slices.ContainsFunc(shard.Replicas, behind):
 			next[i] = &pb.Shard{Replicas: shard.Replicas}
 		case p.hasSource(shard):
 			idle = append(idle, i)
 		}
 	}
-	// The shards at most risk have the first claim on the stores.
-	slices.SortStableFunc(idle, func(a, b int) int { return risks[b].compare(risks[a]) })
+	// The shards at most risk have the first claim on the stores, unless their copies may be stuck as they are.
+	slices.SortStableFunc(idle, func(a, b int) int {
+		return cmp.Or(count(groups[b].advances(b))-count(groups[a].advances(a)), risks[b].compare(risks[a]))
+	})
 	for _, i := range idle {
-		next[i] = p.startJoin(shards[i], groups[i])
+		next[i] = p.startMove(i, shards[i], groups[i])
 	}
 	return next
+}
+
+// advances reports whether some replica of a shard is up and not stuck.
+func (g group) advances(shard int) bool {
+	return slices.ContainsFunc(g, func(s *store) bool { return !s.Down && !s.Stuck.has(shard) })
 }
 
 // hasSource reports whether a shard is on some store that is up.
@@ -80,7 +90,7 @@ func (p planner) hasSource(shard *pb.Shard) bool {
 	return slices.ContainsFunc(shard.Replicas, isUp) || slices.ContainsFunc(shard.Leaving, isUp)
 }
 
-func (p planner) continueJoin(shard *pb.Shard, g group, behind func(string) bool) *pb.Shard {
+func (p planner) continueJoin(number int, shard *pb.Shard, g group, behind func(string) bool) *pb.Shard {
 	joiner := p.named[shard.Joining[0]]
 	m, wanted := p.stillWanted(g, joiner)
 	if !wanted {
@@ -88,8 +98,8 @@ func (p planner) continueJoin(shard *pb.Shard, g group, behind func(string) bool
 	}
 	m.book()
 	if joiner.Health != Healthy || behind(joiner.Name) {
-		// A copy with no source holds up no other. It is kept, since the joiner may have all of it already.
-		joiner.joins += count(p.hasSource(shard))
+		// A copy that is stuck, or has no source, holds up no other. It is kept, since the joiner may have all of it already.
+		joiner.joins += count(p.hasSource(shard) && !joiner.Stuck.has(number))
 		return shard
 	}
 	leaving := shard.Leaving
@@ -113,9 +123,11 @@ func (p planner) stillWanted(g group, joiner *store) (move, bool) {
 	return m, !found || !other.after.repairs(before)
 }
 
-func (p planner) startJoin(shard *pb.Shard, g group) *pb.Shard {
+func (p planner) startMove(number int, shard *pb.Shard, g group) *pb.Shard {
 	m, found := p.bestMove(g)
-	if !found || !m.in.canStartCopy() {
+	if !found {
+		return relieveFull(number, shard, g)
+	} else if !m.in.canStartCopy() {
 		return shard
 	}
 	unsettled := len(shard.Leaving) > 0 || slices.ContainsFunc(g, func(s *store) bool { return s.Health == Absent })
@@ -126,6 +138,18 @@ func (p planner) startJoin(shard *pb.Shard, g group) *pb.Shard {
 	m.in.joins++
 	leaving := slices.DeleteFunc(slices.Clone(shard.Leaving), func(name string) bool { return name == m.in.Name })
 	return &pb.Shard{Replicas: shard.Replicas, Joining: []string{m.in.Name}, Leaving: leaving}
+}
+
+func relieveFull(number int, shard *pb.Shard, g group) *pb.Shard {
+	full := slices.IndexFunc(g, func(s *store) bool { return s.Health == Failed && s.DiskLow && !s.Down && s.Stuck.has(number) })
+	if full < 0 || len(g) < Replicas {
+		return shard
+	}
+	rest := slices.Delete(slices.Clone(g), full, full+1)
+	if slices.ContainsFunc(rest, func(s *store) bool { return s.Health != Healthy || s.Excluded || s.Stuck.has(number) }) {
+		return shard
+	}
+	return &pb.Shard{Replicas: rest.names(), Leaving: slices.Concat(shard.Leaving, []string{g[full].Name})}
 }
 
 func (s *store) takesShards() bool {
@@ -174,6 +198,13 @@ func Stranded(shards []*pb.Shard, stores []Store, name string) (shard int, found
 }
 
 func (p planner) canDrain(g group) bool {
+	for len(g) < Replicas { // until then, no replica makes way for a store that joins
+		m, found := p.bestMove(g)
+		if !found {
+			return false
+		}
+		g = g.with(m)
+	}
 	for _, out := range g {
 		if !out.Draining {
 			continue

@@ -39,7 +39,14 @@ type Store struct {
 	Draining, DiskLow bool
 	// An Excluded store keeps its shards and gets no more. A Suspect one is the last choice for a repair.
 	Excluded, Suspect bool
+	// Stuck has the shards on which it has work left, and makes no progress.
+	Stuck *ShardSet
 }
+
+// A ShardSet has shards' numbers. A nil one is empty.
+type ShardSet map[int]bool
+
+func (s *ShardSet) has(shard int) bool { return s != nil && (*s)[shard] }
 
 type store struct {
 	Store

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +18,12 @@ const stepRows = 2048
 // Receipts stay for ever, so a pass takes at most this many steps through them, and the next goes on from there.
 const receiptSteps = 64
 
+const (
+	worthCompacting = 16
+	// anyAmount stands for deletions that were not counted.
+	anyAmount = 1 << 62
+)
+
 // A Collection is one pass over a shard that deletes what nobody can read any more: staged pieces of runs
 // that have ended, the chunks of imports that did not commit, and what lies under the horizon.
 //
@@ -29,6 +36,7 @@ type Collection struct {
 	replica *Replica
 	shard   *shard
 	at      position
+	live    liveRuns
 	page    []byte
 
 	group []byte // the name in hand
@@ -53,16 +61,21 @@ type erasure struct{ delta, row []byte }
 
 // NewCollection starts a pass. From now on, peers that are copying the shard from before its horizon fail.
 func (r *Replica) NewCollection(number uint32) (*Collection, error) {
+	return r.NewCollectionOf(number, Live{})
+}
+
+// NewCollectionOf is NewCollection with more than the shard has learnt from the log.
+func (r *Replica) NewCollectionOf(number uint32, live Live) (*Collection, error) {
 	r.writing.Lock()
 	s, at, err := r.held(number)
 	var expired uint64
 	if err == nil {
 		expired = at.collected
-	}
-	if err == nil && at.collected != at.horizon {
-		at = new(*at)
-		at.collected = at.horizon
-		r.move(s, at, nil)
+		if horizon := max(at.horizon, min(live.Horizon, at.version)); at.collected != horizon {
+			at = new(*at)
+			at.horizon, at.collected = horizon, horizon
+			r.move(s, at, nil)
+		}
 	}
 	r.writing.Unlock()
 	if err != nil {
@@ -72,10 +85,21 @@ func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 	if err := r.settle(s); err != nil {
 		return nil, err
 	}
-	c, batch := &Collection{MayWrite: func() bool { return true }, replica: r, shard: s, at: *at, expired: expired}, r.db.NewBatch()
-	return c, c.commit(batch, cmp.Or(
-		c.deleteRange(batch, tableKey(number, tableStaged), serialKey(number, tableStaged, at.oldestLive)),
-		c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
+	c, batch := &Collection{MayWrite: func() bool { return true }, replica: r, shard: s, at: *at, live: live.runsAt(at), expired: expired}, r.db.NewBatch()
+	return c, c.commit(batch, cmp.Or(c.deleteStaged(batch), c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
+}
+
+// deleteStaged deletes what ended runs have staged, with one range for all those between two that are live.
+func (c *Collection) deleteStaged(batch *pebble.Batch) error {
+	number, deletedBelow := c.shard.number, uint64(0)
+	return c.replica.scan(tableKey(number, tableStaged), serialKey(number, tableStaged, c.live[len(c.live)-1]), func(key, _ []byte) (bool, error) {
+		serial := parsePieceKey(key).serial
+		if serial < deletedBelow || !c.live.hasEnded(serial) {
+			return true, nil
+		}
+		deletedBelow = c.live.nextLive(serial)
+		return true, batch.DeleteRange(key, serialKey(number, tableStaged, deletedBelow), nil)
+	})
 }
 
 // commit writes a batch of deletions, unless making it ended with err or the shard has gone meanwhile.
@@ -94,7 +118,31 @@ func (c *Collection) commit(batch *pebble.Batch, err error) error {
 
 // deleteRange leaves no tombstone for later reads to step over if the range is empty already.
 func (c *Collection) deleteRange(batch *pebble.Batch, lower, upper []byte) error {
-	return c.replica.scan(lower, upper, func(_, _ []byte) (bool, error) { return false, batch.DeleteRange(lower, upper, nil) })
+	return c.replica.scan(lower, upper, func(_, _ []byte) (bool, error) {
+		size, err := c.replica.db.EstimateDiskUsage(lower, upper)
+		c.shard.deleted.Add(size)
+		return false, cmp.Or(err, batch.DeleteRange(lower, upper, nil))
+	})
+}
+
+func (c *Collection) deleteRow(batch *pebble.Batch, key, value []byte) {
+	c.shard.deleted.Add(uint64(len(key) + len(value)))
+	_ = batch.DeleteSized(key, uint32(len(value)), nil)
+}
+
+// Compact gives back the space of a shard's deleted rows, if they may be one part in worthCompacting of it.
+// Pebble does that by itself only as new rows come. The store need not hold the shard any more.
+func (r *Replica) Compact(ctx context.Context, number uint32) error {
+	s, lower, upper := r.shards[number], tableKey(number, 0), tableKey(number, 0xff)
+	deleted := s.deleted.Load()
+	size, err := r.db.EstimateDiskUsage(lower, upper)
+	if err != nil || size == 0 || deleted <= size/worthCompacting {
+		return err
+	} else if err := r.db.Compact(ctx, lower, upper, false); err != nil {
+		return err
+	}
+	s.deleted.CompareAndSwap(deleted, 0)
+	return nil
 }
 
 // Step does a little of the pass, and reports whether that was the end.
@@ -152,8 +200,8 @@ func (c *Collection) stepRows() (done bool, err error) {
 				return true, c.visitName(batch, key, value)
 			}
 			serial := binary.BigEndian.Uint64(key[tablePrefix:])
-			if version, published := c.shard.visibleFrom(0, serial); published && version < c.at.horizon || !published && serial < c.at.oldestLive {
-				_ = batch.Delete(key, nil)
+			if version, published := c.shard.visibleFrom(0, serial); published && version < c.at.horizon || !published && c.live.hasEnded(serial) {
+				c.deleteRow(batch, key, value)
 			}
 			return true, nil
 		})
@@ -189,7 +237,7 @@ func (c *Collection) erase(batch *pebble.Batch) {
 func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
 	group, filed, serial := splitNameKey(key)
 	version, visible := c.shard.visibleFrom(filed, serial)
-	if visible && version > c.at.horizon || !visible && serial >= c.at.oldestLive {
+	if visible && version > c.at.horizon || !visible && !c.live.hasEnded(serial) {
 		return nil
 	}
 	row, err := parseChange(value, version)
@@ -209,7 +257,7 @@ func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
 		c.erasures, c.keptDelta = append(c.erasures, erasure{c.keptDelta, bytes.Clone(key)}), nil
 		return nil
 	}
-	_ = batch.Delete(key, nil)
+	c.deleteRow(batch, key, value)
 	if !base.Is(c.kept) && !base.Is(c.freed) {
 		c.freed = base
 		piecesOf(c.shard.number, base.Body(), func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })

@@ -16,18 +16,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func (r *Replica) pebbleOptions(fs vfs.FS, memory int64, log *slog.Logger) *pebble.Options {
+func (r *Replica) pebbleOptions(fs vfs.FS, memory, spare int64, log *slog.Logger) *pebble.Options {
 	var failures atomic.Uint64
 	options := &pebble.Options{
 		FS:                          fs,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   memory / 4,
-		MemTableSize:                uint64(memory / 16),
+		MemTableSize:                uint64(min(memory/16, spare/4)),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       200,
-		LBaseMaxBytes:               128 << 20,
+		LBaseMaxBytes:               spare / 2,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{log},
 		EventListener: &pebble.EventListener{
@@ -45,7 +45,7 @@ func (r *Replica) pebbleOptions(fs vfs.FS, memory int64, log *slog.Logger) *pebb
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every receipt that is asked for is absent.
-	options.TargetFileSizes[0] = 16 << 20
+	options.TargetFileSizes[0] = spare / 16
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	return options
 }

@@ -14,7 +14,7 @@
 // A store's data folder has:
 //
 //	store/rows/                      Pebble
-//	store/bodies/NNNNNNNNNN.segment  append-only, closed at 256 MiB and never reopened for writing
+//	store/bodies/NNNNNNNNNN.segment  append-only, closed at 256 MiB, or less on a small disk, and never reopened for writing
 //	damaged-store-TIME/              a folder that was set aside
 //
 // A hash or a number decides which shard holds each thing:

@@ -21,6 +21,9 @@ import (
 // Format 1 is format 2 without links or deltas, so it opens as it is.
 const oldestFormat, format = 1, 2
 
+// Files are no smaller or larger than these amounts of Options.SpareBytes make them.
+const leastSpare, mostSpare = 1 << 20, 256 << 20
+
 var (
 	// ErrBehind means that the replica has not reached the version or index yet.
 	ErrBehind = errors.New("this replica is behind")
@@ -46,6 +49,8 @@ type Options struct {
 	MemoryBytes int64
 	// NameBytes is how much the cache of current entries may hold, if that is more than its half of MemoryBytes.
 	NameBytes int64
+	// SpareBytes is the room that a full disk has left. Freeing space takes some, so on a small disk files are made to fit it.
+	SpareBytes int64
 	// SegmentBytes is the size at which a segment is closed.
 	SegmentBytes uint32
 	// CopyBytes is about the size of a page that a peer copies.
@@ -114,6 +119,8 @@ type shard struct {
 	// settled is a position up to which Pebble has every row. It is the one that is saved.
 	settled atomic.Pointer[position]
 	durable atomic.Uint64
+	// deleted is about how many bytes of rows have been, since the last Compact.
+	deleted atomic.Uint64
 	// divergedAt is a position that the next batch did not follow.
 	divergedAt atomic.Pointer[position]
 	drops      uint64 // guarded by Replica.writing
@@ -130,7 +137,7 @@ type shard struct {
 
 // Open opens or creates a replica in dir.
 func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
-	memory := cmp.Or(options.MemoryBytes, 1<<30)
+	memory, spare := cmp.Or(options.MemoryBytes, 1<<30), min(max(cmp.Or(options.SpareBytes, mostSpare), leastSpare), mostSpare)
 	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]location{}}, merged: newMerged(memory / 4)}
 	r.copyBytes = cmp.Or(options.CopyBytes, storeapi.PageSize)
 	r.incarnation.Store(options.Incarnation)
@@ -140,16 +147,17 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	r.changing = make([][]pathChange, options.Shards)
 	for number := range uint32(options.Shards) {
 		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, 0, options.Seed)})
+		r.shards[number].deleted.Store(anyAmount)
 	}
 	rows, bodies := fs.PathJoin(dir, "rows"), fs.PathJoin(dir, "bodies")
 	err := cmp.Or(disk.MakeDir(fs, dir), disk.MakeDir(fs, rows), disk.MakeDir(fs, bodies))
 	if err != nil {
 		return nil, err
 	}
-	if r.segments, err = openSegments(fs, bodies, cmp.Or(options.SegmentBytes, 256<<20)); err != nil {
+	if r.segments, err = openSegments(fs, bodies, cmp.Or(options.SegmentBytes, uint32(spare))); err != nil {
 		return nil, err
 	}
-	if r.db, err = pebble.Open(rows, r.pebbleOptions(fs, memory, cmp.Or(options.Log, slog.New(slog.DiscardHandler)))); err != nil {
+	if r.db, err = pebble.Open(rows, r.pebbleOptions(fs, memory, spare, cmp.Or(options.Log, slog.New(slog.DiscardHandler)))); err != nil {
 		// The system's refusals pass. Anything else is about what the files hold, or a file that is gone.
 		if errno := syscall.Errno(0); !errors.As(err, &errno) || errno == syscall.ENOENT {
 			err = fmt.Errorf("%w: %w", ErrDamagedRows, err)
@@ -288,6 +296,7 @@ func (r *Replica) Drop(number uint32) error {
 	s.deferred.discard()
 	s.settled.Store(nil)
 	s.durable.Store(0)
+	s.deleted.Store(anyAmount)
 	batch := r.db.NewBatch()
 	_ = batch.DeleteRange(tableKey(number, 0), tableKey(number, 0xff), nil)
 	return r.commit(batch)

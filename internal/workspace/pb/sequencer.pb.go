@@ -666,6 +666,8 @@ type Response struct {
 	Draining bool `protobuf:"varint,240,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Answers GetHead and Amend with the oldest version that can be read.
 	Horizon uint64 `protobuf:"varint,92,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The serials of the live runs in rising order, and then the next to be given out.
+	LiveSerials []uint64 `protobuf:"varint,250,rep,packed,name=live_serials,json=liveSerials,proto3" json:"live_serials,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
 	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Changes   []*Changes `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -857,6 +859,13 @@ func (x *Response) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *Response) GetLiveSerials() []uint64 {
+	if x != nil {
+		return x.LiveSerials
+	}
+	return nil
 }
 
 func (x *Response) GetChallenge() uint64 {
@@ -2506,6 +2515,9 @@ type Heartbeat struct {
 	ConfigTag uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
 	// A worker or gateway cannot tell yet whether it reaches the stores, so no other is given up for its sake.
 	InDoubt bool `protobuf:"varint,230,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The stores that a worker or gateway has never heard from or finds silent, of those in the configuration with this epoch.
+	UnreachedStores []string `protobuf:"bytes,250,rep,name=unreached_stores,json=unreachedStores,proto3" json:"unreached_stores,omitempty"`
+	UnreachedEpoch  uint64   `protobuf:"varint,251,opt,name=unreached_epoch,json=unreachedEpoch,proto3" json:"unreached_epoch,omitempty"`
 	// A gateway may have requests that no other has. It clears this once it has been drained, and has handed them over.
 	KeepsRequests bool `protobuf:"varint,240,opt,name=keeps_requests,json=keepsRequests,proto3" json:"keeps_requests,omitempty"`
 	// The workers and gateways that do not answer a gateway, by incarnation, and for how many seconds they have not.
@@ -2675,6 +2687,20 @@ func (x *Heartbeat) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *Heartbeat) GetUnreachedStores() []string {
+	if x != nil {
+		return x.UnreachedStores
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetUnreachedEpoch() uint64 {
+	if x != nil {
+		return x.UnreachedEpoch
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetKeepsRequests() bool {
@@ -3244,7 +3270,9 @@ type Inspect struct {
 	Runs   uint32 `protobuf:"varint,3,opt,name=runs,proto3" json:"runs,omitempty"`
 	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Answer with nothing but the tenants' use.
-	UseOnly       bool `protobuf:"varint,5,opt,name=use_only,json=useOnly,proto3" json:"use_only,omitempty"`
+	UseOnly bool `protobuf:"varint,5,opt,name=use_only,json=useOnly,proto3" json:"use_only,omitempty"`
+	// Answer with nothing but live_serials and the horizon, unless the log is in doubt.
+	LiveSerials   bool `protobuf:"varint,250,opt,name=live_serials,json=liveSerials,proto3" json:"live_serials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3310,6 +3338,13 @@ func (x *Inspect) GetTenant() string {
 func (x *Inspect) GetUseOnly() bool {
 	if x != nil {
 		return x.UseOnly
+	}
+	return false
+}
+
+func (x *Inspect) GetLiveSerials() bool {
+	if x != nil {
+		return x.LiveSerials
 	}
 	return false
 }
@@ -3457,7 +3492,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xc2\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xe6\n" +
 	"\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
@@ -3484,7 +3519,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\vlost_worker\x18[ \x01(\tR\n" +
 	"lostWorker\x12\x1b\n" +
 	"\bdraining\x18\xf0\x01 \x01(\bR\bdraining\x12\x18\n" +
-	"\ahorizon\x18\\ \x01(\x04R\ahorizon\x12\x1c\n" +
+	"\ahorizon\x18\\ \x01(\x04R\ahorizon\x12\"\n" +
+	"\flive_serials\x18\xfa\x01 \x03(\x04R\vliveSerials\x12\x1c\n" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
 	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x14\n" +
 	"\x05pause\x182 \x01(\bR\x05pause\x12 \n" +
@@ -3648,7 +3684,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xc2\x06\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x98\a\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -3670,7 +3706,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aproblem\x18Z \x01(\tR\aproblem\x12\x1e\n" +
 	"\n" +
 	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12\x1a\n" +
-	"\bin_doubt\x18\xe6\x01 \x01(\bR\ainDoubt\x12&\n" +
+	"\bin_doubt\x18\xe6\x01 \x01(\bR\ainDoubt\x12*\n" +
+	"\x10unreached_stores\x18\xfa\x01 \x03(\tR\x0funreachedStores\x12(\n" +
+	"\x0funreached_epoch\x18\xfb\x01 \x01(\x04R\x0eunreachedEpoch\x12&\n" +
 	"\x0ekeeps_requests\x18\xf0\x01 \x01(\bR\rkeepsRequests\x12H\n" +
 	"\bsilences\x18\xf1\x01 \x03(\v2+.branchyard.cluster.Heartbeat.SilencesEntryR\bsilences\x1a;\n" +
 	"\rSilencesEntry\x12\x10\n" +
@@ -3717,13 +3755,14 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\"0\n" +
 	"\x04Kill\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x8a\x01\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xae\x01\n" +
 	"\aInspect\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\bR\x05nodes\x12\"\n" +
 	"\freservations\x18\x02 \x01(\bR\freservations\x12\x12\n" +
 	"\x04runs\x18\x03 \x01(\rR\x04runs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x19\n" +
-	"\buse_only\x18\x05 \x01(\bR\auseOnly\"\xaa\x03\n" +
+	"\buse_only\x18\x05 \x01(\bR\auseOnly\x12\"\n" +
+	"\flive_serials\x18\xfa\x01 \x01(\bR\vliveSerials\"\xaa\x03\n" +
 	"\tConfigure\x12>\n" +
 	"\x0fprevious_tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x0epreviousTenant\x124\n" +
 	"\n" +

@@ -310,6 +310,11 @@ func (m *Response) CloneVT() *Response {
 		copy(tmpContainer, rhs)
 		r.Known = tmpContainer
 	}
+	if rhs := m.LiveSerials; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LiveSerials = tmpContainer
+	}
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Changes, len(rhs))
 		for k, v := range rhs {
@@ -860,6 +865,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Problem = m.Problem
 	r.ConfigTag = m.ConfigTag
 	r.InDoubt = m.InDoubt
+	r.UnreachedEpoch = m.UnreachedEpoch
 	r.KeepsRequests = m.KeepsRequests
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardProgress, len(rhs))
@@ -885,6 +891,11 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	if rhs := m.PinnedVersion; rhs != nil {
 		tmpVal := *rhs
 		r.PinnedVersion = &tmpVal
+	}
+	if rhs := m.UnreachedStores; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachedStores = tmpContainer
 	}
 	if rhs := m.Silences; rhs != nil {
 		tmpContainer := make(map[uint64]uint32, len(rhs))
@@ -1076,6 +1087,7 @@ func (m *Inspect) CloneVT() *Inspect {
 	r.Runs = m.Runs
 	r.Tenant = m.Tenant
 	r.UseOnly = m.UseOnly
+	r.LiveSerials = m.LiveSerials
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1826,6 +1838,15 @@ func (this *Response) EqualVT(that *Response) bool {
 	}
 	if this.Draining != that.Draining {
 		return false
+	}
+	if len(this.LiveSerials) != len(that.LiveSerials) {
+		return false
+	}
+	for i, vx := range this.LiveSerials {
+		vy := that.LiveSerials[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2738,6 +2759,18 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 			return false
 		}
 	}
+	if len(this.UnreachedStores) != len(that.UnreachedStores) {
+		return false
+	}
+	for i, vx := range this.UnreachedStores {
+		vy := that.UnreachedStores[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UnreachedEpoch != that.UnreachedEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2991,6 +3024,9 @@ func (this *Inspect) EqualVT(that *Inspect) bool {
 		return false
 	}
 	if this.UseOnly != that.UseOnly {
+		return false
+	}
+	if this.LiveSerials != that.LiveSerials {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3661,6 +3697,28 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LiveSerials) > 0 {
+		var pksize2 int
+		for _, num := range m.LiveSerials {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LiveSerials {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Draining {
 		i--
@@ -5537,6 +5595,24 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreachedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachedEpoch))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.UnreachedStores) > 0 {
+		for iNdEx := len(m.UnreachedStores) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachedStores[iNdEx])
+			copy(dAtA[i:], m.UnreachedStores[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachedStores[iNdEx])))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if len(m.Silences) > 0 {
 		for k := range m.Silences {
 			v := m.Silences[k]
@@ -6235,6 +6311,18 @@ func (m *Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LiveSerials {
+		i--
+		if m.LiveSerials {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.UseOnly {
 		i--
 		if m.UseOnly {
@@ -6865,6 +6953,13 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Draining {
 		n += 3
+	}
+	if len(m.LiveSerials) > 0 {
+		l = 0
+		for _, e := range m.LiveSerials {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7536,6 +7631,15 @@ func (m *Heartbeat) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if len(m.UnreachedStores) > 0 {
+		for _, s := range m.UnreachedStores {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnreachedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7740,6 +7844,9 @@ func (m *Inspect) SizeVT() (n int) {
 	}
 	if m.UseOnly {
 		n += 2
+	}
+	if m.LiveSerials {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9725,6 +9832,82 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 250:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LiveSerials = append(m.LiveSerials, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LiveSerials) == 0 {
+					m.LiveSerials = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LiveSerials = append(m.LiveSerials, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSerials", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14109,6 +14292,57 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Silences[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedStores", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachedStores = append(m.UnreachedStores, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedEpoch", wireType)
+			}
+			m.UnreachedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15320,6 +15554,26 @@ func (m *Inspect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UseOnly = bool(v != 0)
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSerials", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LiveSerials = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17625,6 +17879,82 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 250:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LiveSerials = append(m.LiveSerials, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LiveSerials) == 0 {
+					m.LiveSerials = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LiveSerials = append(m.LiveSerials, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSerials", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22090,6 +22420,61 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Silences[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedStores", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnreachedStores = append(m.UnreachedStores, stringValue)
+			iNdEx = postIndex
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedEpoch", wireType)
+			}
+			m.UnreachedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23333,6 +23718,26 @@ func (m *Inspect) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UseOnly = bool(v != 0)
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSerials", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LiveSerials = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

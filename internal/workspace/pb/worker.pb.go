@@ -48,7 +48,7 @@ type Execute struct {
 	Background bool `protobuf:"varint,70,opt,name=background,proto3" json:"background,omitempty"`
 	// Between gateways: the incarnation of one that keeps the request too. Zero if none does.
 	AlsoKeptBy uint64 `protobuf:"fixed64,91,opt,name=also_kept_by,json=alsoKeptBy,proto3" json:"also_kept_by,omitempty"`
-	// Between gateways: the worker that was given the run, if that is known. It may still have the run in its queue.
+	// Between gateways: the address of the worker that was given the run, if known. It may still have the run in its queue.
 	PlacedOn string `protobuf:"bytes,92,opt,name=placed_on,json=placedOn,proto3" json:"placed_on,omitempty"`
 	// The run is an open branch that leaves lost_worker.
 	Move *Move `protobuf:"bytes,130,opt,name=move,proto3" json:"move,omitempty"`

@@ -1,0 +1,38 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func TestStuckCopiesHoldUpNoOther(t *testing.T) {
+	for _, begun := range []bool{false, true} {
+		stores, stuck := grid(0, 4, 1), ShardSet{}
+		var shards []*pb.Shard
+		for i := range joinsPerStore + 1 {
+			shards = append(shards, &pb.Shard{Replicas: []string{"s0", "s1", "s2"}})
+			if stuck[i] = i < joinsPerStore; stuck[i] && begun {
+				shards[i].Joining, stores[3].Stuck = []string{"s3"}, &stuck
+			}
+		}
+		stores[0].Health, stores[0].Down, stores[1].Health, stores[1].Down, stores[2].Stuck = Failed, true, Failed, true, &stuck
+		if next := Next(shards, stores, func(int, string) bool { return false }); len(next[joinsPerStore].Joining) == 0 {
+			t.Errorf("the sound shard waits: %v", next)
+		}
+	}
+}
+
+func TestADrainIsAllowedExactlyIfItEnds(t *testing.T) {
+	for old := 1; old <= Replicas; old++ {
+		for all := old; all <= Replicas+1; all++ {
+			c := &cluster{TB: t, stores: grid(0, all, 1)}
+			c.shards = First(4, c.stores[:old])
+			c.stores[0].Draining = true
+			_, stranded := Stranded(c.shards, c.stores, "s0")
+			if c.settle(); stranded != (c.loads()["s0"] > 0) {
+				t.Errorf("%d stores became %d. Stranded is %t, and the loads are %v", old, all, stranded, c.loads())
+			}
+		}
+	}
+}
