@@ -478,7 +478,9 @@ type Campaign struct {
 	Progress      []*CampaignProgress `protobuf:"bytes,13,rep,name=progress,proto3" json:"progress,omitempty"`
 	CreatedUnixNs int64               `protobuf:"varint,14,opt,name=created_unix_ns,json=createdUnixNs,proto3" json:"created_unix_ns,omitempty"`
 	// Why queued runs are not starting, if the cluster has lately refused one or the tenant is paused.
-	Note          string `protobuf:"bytes,15,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,15,opt,name=note,proto3" json:"note,omitempty"`
+	// Set in a list if its scheduler did not answer. The counts are then as last saved, with the live runs among the queued.
+	AsSaved       bool `protobuf:"varint,16,opt,name=as_saved,json=asSaved,proto3" json:"as_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +618,13 @@ func (x *Campaign) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *Campaign) GetAsSaved() bool {
+	if x != nil {
+		return x.AsSaved
+	}
+	return false
 }
 
 // CampaignFailure counts the runs that ended with one reason and exit code.
@@ -786,7 +795,7 @@ const file_branchyard_v1_campaign_proto_rawDesc = "" +
 	"\rACTION_RESUME\x10\x02\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x03\x12\x10\n" +
 	"\fACTION_RETRY\x10\x04\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x05\"\xca\x03\n" +
+	"\rACTION_REMOVE\x10\x05\"\xe5\x03\n" +
 	"\bCampaign\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -803,7 +812,8 @@ const file_branchyard_v1_campaign_proto_rawDesc = "" +
 	"\bfailures\x18\f \x03(\v2\x1e.branchyard.v1.CampaignFailureR\bfailures\x12;\n" +
 	"\bprogress\x18\r \x03(\v2\x1f.branchyard.v1.CampaignProgressR\bprogress\x12&\n" +
 	"\x0fcreated_unix_ns\x18\x0e \x01(\x03R\rcreatedUnixNs\x12\x12\n" +
-	"\x04note\x18\x0f \x01(\tR\x04note\"p\n" +
+	"\x04note\x18\x0f \x01(\tR\x04note\x12\x19\n" +
+	"\bas_saved\x18\x10 \x01(\bR\aasSaved\"p\n" +
 	"\x0fCampaignFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x14\n" +

@@ -165,6 +165,7 @@ func (m *Campaign) CloneVT() *Campaign {
 	r.DryRuns = m.DryRuns
 	r.CreatedUnixNs = m.CreatedUnixNs
 	r.Note = m.Note
+	r.AsSaved = m.AsSaved
 	if rhs := m.Failures; rhs != nil {
 		tmpContainer := make([]*CampaignFailure, len(rhs))
 		for k, v := range rhs {
@@ -474,6 +475,9 @@ func (this *Campaign) EqualVT(that *Campaign) bool {
 		return false
 	}
 	if this.Note != that.Note {
+		return false
+	}
+	if this.AsSaved != that.AsSaved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -901,6 +905,18 @@ func (m *Campaign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AsSaved {
+		i--
+		if m.AsSaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Note) > 0 {
 		i -= len(m.Note)
 		copy(dAtA[i:], m.Note)
@@ -1295,6 +1311,9 @@ func (m *Campaign) SizeVT() (n int) {
 	l = len(m.Note)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AsSaved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2546,6 +2565,26 @@ func (m *Campaign) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Note = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsSaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsSaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4071,6 +4110,26 @@ func (m *Campaign) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Note = stringValue
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsSaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsSaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

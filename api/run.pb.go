@@ -592,10 +592,12 @@ type Receipt struct {
 	AppliedFrom string `protobuf:"bytes,16,opt,name=applied_from,json=appliedFrom,proto3" json:"applied_from,omitempty"`
 	Message     string `protobuf:"bytes,17,opt,name=message,proto3" json:"message,omitempty"`
 	// The command, shortened.
-	Summary        string `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
-	Worker         string `protobuf:"bytes,19,opt,name=worker,proto3" json:"worker,omitempty"`
-	AcceptedUnixNs int64  `protobuf:"varint,20,opt,name=accepted_unix_ns,json=acceptedUnixNs,proto3" json:"accepted_unix_ns,omitempty"`
-	EndedUnixNs    int64  `protobuf:"varint,21,opt,name=ended_unix_ns,json=endedUnixNs,proto3" json:"ended_unix_ns,omitempty"`
+	Summary string `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
+	Worker  string `protobuf:"bytes,19,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Set if it was ended while it was queued. Its worker is then the node that ended it.
+	NeverStarted   bool  `protobuf:"varint,161,opt,name=never_started,json=neverStarted,proto3" json:"never_started,omitempty"`
+	AcceptedUnixNs int64 `protobuf:"varint,20,opt,name=accepted_unix_ns,json=acceptedUnixNs,proto3" json:"accepted_unix_ns,omitempty"`
+	EndedUnixNs    int64 `protobuf:"varint,21,opt,name=ended_unix_ns,json=endedUnixNs,proto3" json:"ended_unix_ns,omitempty"`
 	// Time spent waiting for a sandbox, a reservation or the token.
 	WaitedUs uint64 `protobuf:"varint,22,opt,name=waited_us,json=waitedUs,proto3" json:"waited_us,omitempty"`
 	// The part of the last commit call that was spent parked.
@@ -803,6 +805,13 @@ func (x *Receipt) GetWorker() string {
 		return x.Worker
 	}
 	return ""
+}
+
+func (x *Receipt) GetNeverStarted() bool {
+	if x != nil {
+		return x.NeverStarted
+	}
+	return false
 }
 
 func (x *Receipt) GetAcceptedUnixNs() int64 {
@@ -1322,7 +1331,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xde\b\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x84\t\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1345,7 +1354,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\fapplied_from\x18\x10 \x01(\tR\vappliedFrom\x12\x18\n" +
 	"\amessage\x18\x11 \x01(\tR\amessage\x12\x18\n" +
 	"\asummary\x18\x12 \x01(\tR\asummary\x12\x16\n" +
-	"\x06worker\x18\x13 \x01(\tR\x06worker\x12(\n" +
+	"\x06worker\x18\x13 \x01(\tR\x06worker\x12$\n" +
+	"\rnever_started\x18\xa1\x01 \x01(\bR\fneverStarted\x12(\n" +
 	"\x10accepted_unix_ns\x18\x14 \x01(\x03R\x0eacceptedUnixNs\x12\"\n" +
 	"\rended_unix_ns\x18\x15 \x01(\x03R\vendedUnixNs\x12\x1b\n" +
 	"\twaited_us\x18\x16 \x01(\x04R\bwaitedUs\x12\x1b\n" +

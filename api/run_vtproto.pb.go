@@ -190,6 +190,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Message = m.Message
 	r.Summary = m.Summary
 	r.Worker = m.Worker
+	r.NeverStarted = m.NeverStarted
 	r.AcceptedUnixNs = m.AcceptedUnixNs
 	r.EndedUnixNs = m.EndedUnixNs
 	r.WaitedUs = m.WaitedUs
@@ -705,6 +706,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 		return false
 	}
 	if this.Interruptions != that.Interruptions {
+		return false
+	}
+	if this.NeverStarted != that.NeverStarted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1351,6 +1355,18 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeverStarted {
+		i--
+		if m.NeverStarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Interruptions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interruptions))
@@ -2282,6 +2298,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.Interruptions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Interruptions))
+	}
+	if m.NeverStarted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4606,6 +4625,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverStarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverStarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7795,6 +7834,26 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverStarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverStarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -774,7 +774,9 @@ type ListRunsRequest struct {
 	// Of the ended runs, only those that ended at or after this time.
 	SinceUnixNs int64 `protobuf:"varint,6,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
 	// The previous page's "next". Later pages have only ended runs.
-	After         string `protobuf:"bytes,7,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,7,opt,name=after,proto3" json:"after,omitempty"`
+	// Of the ended runs, none that never started.
+	StartedOnly   bool `protobuf:"varint,8,opt,name=started_only,json=startedOnly,proto3" json:"started_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *ListRunsRequest) GetAfter() string {
 	return ""
 }
 
+func (x *ListRunsRequest) GetStartedOnly() bool {
+	if x != nil {
+		return x.StartedOnly
+	}
+	return false
+}
+
 type RunList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
@@ -870,6 +879,8 @@ type RunList struct {
 	Next string `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	// With next: when the oldest run that the page looked at ended.
 	ReachedUnixNs int64 `protobuf:"varint,5,opt,name=reached_unix_ns,json=reachedUnixNs,proto3" json:"reached_unix_ns,omitempty"`
+	// Set if queued runs within the limit may be missing: a node did not answer, or a tenant has 1,000 or more in its queue.
+	QueuedOmitted bool `protobuf:"varint,6,opt,name=queued_omitted,json=queuedOmitted,proto3" json:"queued_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +948,13 @@ func (x *RunList) GetReachedUnixNs() int64 {
 		return x.ReachedUnixNs
 	}
 	return 0
+}
+
+func (x *RunList) GetQueuedOmitted() bool {
+	if x != nil {
+		return x.QueuedOmitted
+	}
+	return false
 }
 
 type LogsRequest struct {
@@ -5389,7 +5407,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"h\n" +
 	"\bRunState\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12*\n" +
-	"\x04live\x18\x02 \x01(\v2\x16.branchyard.v1.LiveRunR\x04live\"\xc9\x01\n" +
+	"\x04live\x18\x02 \x01(\v2\x16.branchyard.v1.LiveRunR\x04live\"\xec\x01\n" +
 	"\x0fListRunsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -5397,13 +5415,15 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12\x17\n" +
 	"\alost_on\x18\x05 \x01(\tR\x06lostOn\x12\"\n" +
 	"\rsince_unix_ns\x18\x06 \x01(\x03R\vsinceUnixNs\x12\x14\n" +
-	"\x05after\x18\a \x01(\tR\x05after\"\xcf\x01\n" +
+	"\x05after\x18\a \x01(\tR\x05after\x12!\n" +
+	"\fstarted_only\x18\b \x01(\bR\vstartedOnly\"\xf6\x01\n" +
 	"\aRunList\x12*\n" +
 	"\x04live\x18\x01 \x03(\v2\x16.branchyard.v1.LiveRunR\x04live\x12,\n" +
 	"\x05ended\x18\x02 \x03(\v2\x16.branchyard.v1.ReceiptR\x05ended\x12.\n" +
 	"\x06queued\x18\x03 \x03(\v2\x16.branchyard.v1.LiveRunR\x06queued\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
-	"\x0freached_unix_ns\x18\x05 \x01(\x03R\rreachedUnixNs\"T\n" +
+	"\x0freached_unix_ns\x18\x05 \x01(\x03R\rreachedUnixNs\x12%\n" +
+	"\x0equeued_omitted\x18\x06 \x01(\bR\rqueuedOmitted\"T\n" +
 	"\vLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x1d\n" +

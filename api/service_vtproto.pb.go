@@ -271,6 +271,7 @@ func (m *ListRunsRequest) CloneVT() *ListRunsRequest {
 	r.LostOn = m.LostOn
 	r.SinceUnixNs = m.SinceUnixNs
 	r.After = m.After
+	r.StartedOnly = m.StartedOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -289,6 +290,7 @@ func (m *RunList) CloneVT() *RunList {
 	r := new(RunList)
 	r.Next = m.Next
 	r.ReachedUnixNs = m.ReachedUnixNs
+	r.QueuedOmitted = m.QueuedOmitted
 	if rhs := m.Live; rhs != nil {
 		tmpContainer := make([]*LiveRun, len(rhs))
 		for k, v := range rhs {
@@ -2185,6 +2187,9 @@ func (this *ListRunsRequest) EqualVT(that *ListRunsRequest) bool {
 	if this.After != that.After {
 		return false
 	}
+	if this.StartedOnly != that.StartedOnly {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2256,6 +2261,9 @@ func (this *RunList) EqualVT(that *RunList) bool {
 		return false
 	}
 	if this.ReachedUnixNs != that.ReachedUnixNs {
+		return false
+	}
+	if this.QueuedOmitted != that.QueuedOmitted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5052,6 +5060,16 @@ func (m *ListRunsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartedOnly {
+		i--
+		if m.StartedOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.After) > 0 {
 		i -= len(m.After)
 		copy(dAtA[i:], m.After)
@@ -5132,6 +5150,16 @@ func (m *RunList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueuedOmitted {
+		i--
+		if m.QueuedOmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReachedUnixNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedUnixNs))
@@ -9388,6 +9416,9 @@ func (m *ListRunsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StartedOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9422,6 +9453,9 @@ func (m *RunList) SizeVT() (n int) {
 	}
 	if m.ReachedUnixNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedUnixNs))
+	}
+	if m.QueuedOmitted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12701,6 +12735,26 @@ func (m *ListRunsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.After = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartedOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12905,6 +12959,26 @@ func (m *RunList) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueuedOmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24575,6 +24649,26 @@ func (m *ListRunsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.After = stringValue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartedOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24783,6 +24877,26 @@ func (m *RunList) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueuedOmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -221,6 +221,10 @@ func newCampaignList() *cobra.Command {
 			return Report(c.Command, &api.CampaignList{Campaigns: campaigns}, func(out io.Writer) {
 				Row(out, "NAME", "TENANT", "STATE", "AGE", "QUEUED", "LIVE", "COMMITTED", "ABORTED", "KILLED")
 				for _, s := range campaigns {
+					var live any = s.Live
+					if s.AsSaved {
+						live = "unknown"
+					}
 					Row(
 						out,
 						s.Name,
@@ -228,7 +232,7 @@ func newCampaignList() *cobra.Command {
 						s.State,
 						age(s.CreatedUnixNs),
 						s.Queued,
-						s.Live,
+						live,
 						s.Committed,
 						s.Aborted,
 						s.Killed,

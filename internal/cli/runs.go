@@ -25,6 +25,9 @@ func newRuns() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if runs.QueuedOmitted {
+				c.PrintErrln("branchyard: some queued runs may be missing: a node did not answer, or a tenant has 1,000 or more")
+			}
 			return Report(c.Command, runs, func(out io.Writer) {
 				Row(out, "ID", "TENANT", "STATE", "ATTEMPTS", "AGE", "COMMAND")
 				for _, run := range slices.Concat(runs.Live, runs.Queued) {

@@ -102,7 +102,11 @@ func (g *gateway) ListCampaigns(ctx context.Context, request *api.ListCampaignsR
 		return nil, fromQueue(err)
 	}
 	current := map[queue.Place]*api.Campaign{}
-	for _, campaign := range slices.Concat(stored, g.askSchedulers(ctx, tenant, 0).Campaigns) {
+	for _, campaign := range stored {
+		campaign.AsSaved = campaign.State != api.CampaignDone
+	}
+	scheduled, _ := g.askSchedulers(ctx, tenant, 0)
+	for _, campaign := range slices.Concat(stored, scheduled.Campaigns) {
 		campaign.Progress = nil
 		current[queue.Place{Tenant: campaign.Tenant, Campaign: campaign.Name}] = campaign
 	}

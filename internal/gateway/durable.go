@@ -293,8 +293,8 @@ func (g *gateway) cancelDurable(ctx context.Context, who *caller, fence *pb.Fenc
 }
 
 // askSchedulers returns the open campaigns and the first waiting runs of a tenant, or of all. It leaves out a tenant
-// whose scheduler is silent.
-func (g *gateway) askSchedulers(ctx context.Context, tenant string, runs uint32) *pb.QueueReply {
+// whose scheduler is silent, and runs past maxListedQueued. The answer is then not whole.
+func (g *gateway) askSchedulers(ctx context.Context, tenant string, runs uint32) (all *pb.QueueReply, whole bool) {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
 	tenants := slices.DeleteFunc(g.queue.Tenants(), func(name string) bool { return tenant != "" && name != tenant })
@@ -306,12 +306,13 @@ func (g *gateway) askSchedulers(ctx context.Context, tenant string, runs uint32)
 			replies <- reply
 		}()
 	}
-	all := &pb.QueueReply{}
+	all, whole = &pb.QueueReply{}, true
 	for range tenants {
 		reply := <-replies
 		all.Campaigns, all.Runs = append(all.Campaigns, reply.GetCampaigns()...), append(all.Runs, reply.GetRuns()...)
+		whole = whole && reply != nil && (runs <= maxListedQueued || len(reply.Runs) < maxListedQueued)
 	}
-	return all
+	return all, whole
 }
 
 // lookUpQueued asks nobody once the gateway has read the queue, since it is told of additions.

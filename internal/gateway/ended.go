@@ -54,11 +54,17 @@ func newRunFilter(request *api.ListRunsRequest, tenant string) (*runFilter, erro
 
 func (f *runFilter) lost(conflicts []*api.Conflict) bool {
 	within := cmp.Or(strings.TrimSuffix(f.request.LostOn, "/"), "/") // the root's listing, since every path is under the root
-	return f.request.LostOn == "" || slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return access.Within(c.Path, within) })
+	matches := func(c *api.Conflict) bool {
+		return access.Within(c.Path, within) || strings.TrimSpace(c.Path) == within
+	}
+	return f.request.LostOn == "" || slices.ContainsFunc(conflicts, matches)
 }
 
 func (f *runFilter) matches(end *pb.End) bool {
 	r, outcome := end.Receipt, f.request.Outcome
+	if r.NeverStarted && f.request.StartedOnly {
+		return false
+	}
 	return !isBookkeeping(r.Summary) && (f.tenant == "" || r.Tenant == f.tenant) && r.EndedUnixNs >= f.request.SinceUnixNs && placeOf(end).compare(f.before) < 0 &&
 		(outcome == "" || outcome == r.Outcome || outcome == "failed" && r.Outcome != api.Committed && !r.DryRunSucceeded()) && f.lost(r.Conflicts)
 }

@@ -20,12 +20,6 @@ import (
 // listPatience is how long a listing of runs waits for a worker's queue.
 const listPatience = 500 * time.Millisecond
 
-// listQueued returns the runs of a tenant, or of all, that have waited longest for their turn. It leaves out silent workers.
-func (g *gateway) listQueued(ctx context.Context, tenant string, limit uint32) []*api.LiveRun {
-	runs, _ := g.askQueues(ctx, listPatience, &pb.Queued{Tenant: tenant, Limit: limit})
-	return runs
-}
-
 // killQueued returns nil once no run that it names is queued: each has its receipt, was refused, or is live.
 // An empty id or tenant matches any.
 func (g *gateway) killQueued(ctx context.Context, fence *pb.Fence, id, tenant string) error {

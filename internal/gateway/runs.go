@@ -73,8 +73,9 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 			return nil, err
 		}
 		if request.LostOn == "" {
-			stored := g.askSchedulers(ctx, tenant, wanted).Runs
-			list.Queued = append(g.listQueued(ctx, tenant, wanted), stored...)
+			stored, whole := g.askSchedulers(ctx, tenant, wanted)
+			atWorkers, silence := g.askQueues(ctx, listPatience, &pb.Queued{Tenant: tenant, Limit: wanted})
+			list.Queued, list.QueuedOmitted = append(atWorkers, stored.Runs...), !whole || silence != nil
 		}
 		if inspected, err = g.inspect(ctx, who.tenant, &pb.Inspect{Runs: wanted, Tenant: tenant}); err != nil {
 			return nil, err

@@ -633,3 +633,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [One of two stores never drains](store-of-two-never-drains.md) | stores | fixed |
 | [Stuck copies block every repair](stuck-copies-block-every-repair.md) | stores | fixed |
 | [`retain` makes a store of values grow](retain-does-not-free-values.md) | stores | fixed |
+| [A campaign's chart drew a false history](campaign-chart-draws-a-false-history.md) | other | fixed |
+| [A run's page advised a retry of another tenant's campaign](retry-advice-acts-on-another-tenant.md) | other | fixed |
+| [Runs that never started counted as having run](unstarted-runs-count-as-run.md) | other | fixed |
+| [Small faults of the dashboard](dashboards-small-faults.md) | other | fixed |
+| [The queue's own writes counted as commits](queue-writes-count-as-commits.md) | other | fixed |
+| [Lists were wrong while a scheduler was silent, or the queue long](silent-scheduler-shows-none-live.md) | queue | fixed |

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -63,10 +64,14 @@ func chartOf(status *api.Campaign, now time.Time) *campaignPage {
 	}
 	var succeeded, failed strings.Builder
 	height := func(count uint32) float64 { return 99 - 98*float64(count)/float64(max(status.Total, 1)) }
+	var held *api.CampaignProgress // a sample is taken only on a change
 	for _, sample := range append(status.Progress, last) {
 		x := 100 * float64(sample.UnixNs-status.CreatedUnixNs) / float64(page.Span)
-		fmt.Fprintf(&succeeded, "%.1f,%.1f ", x, height(sample.Succeeded))
-		fmt.Fprintf(&failed, "%.1f,%.1f ", x, height(sample.Failed))
+		for _, counts := range []*api.CampaignProgress{cmp.Or(held, sample), sample} {
+			fmt.Fprintf(&succeeded, "%.1f,%.1f ", x, height(counts.Succeeded))
+			fmt.Fprintf(&failed, "%.1f,%.1f ", x, height(counts.Failed))
+		}
+		held = sample
 	}
 	page.SucceededLine, page.FailedLine = succeeded.String(), failed.String()
 	return page

@@ -1,6 +1,12 @@
 package dashboard
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+)
 
 func TestSigningInLeadsOnlyToOwnPages(t *testing.T) {
 	for wanted, want := range map[string]string{
@@ -23,5 +29,15 @@ func TestPlainText(t *testing.T) {
 		if got := plain(text); got != want {
 			t.Errorf("%q shows as %q, want %q", text, got, want)
 		}
+	}
+}
+
+func TestACampaignsChartIsFlatBetweenChanges(t *testing.T) {
+	second := int64(time.Second)
+	page := chartOf(&api.Campaign{Total: 2, Committed: 2, State: api.CampaignDone, Progress: []*api.CampaignProgress{
+		{}, {UnixNs: second, Succeeded: 1, Failed: 1}, {UnixNs: 100 * second, Succeeded: 2},
+	}}, time.Now())
+	if !strings.Contains(page.SucceededLine, "1.0,50.0 100.0,50.0 100.0,1.0") || !strings.Contains(page.FailedLine, "1.0,50.0 100.0,50.0 100.0,99.0") {
+		t.Errorf("the lines are %q and %q", page.SucceededLine, page.FailedLine)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/branchyard/branchyard/internal/base/lazy"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 var formats = template.FuncMap{
@@ -24,6 +25,15 @@ var formats = template.FuncMap{
 	"bytes":    humanize.IBytes,
 	"plain":    plain,
 	"fold":     fold,
+	"unnamed":  unnamed,
+}
+
+// unnamed returns a reservation's count of keys, or 0 if the names may cover them all. A path counts as read and as written.
+func unnamed(keys uint32, names []string) uint32 {
+	if int(keys) <= 2*len(names) && len(names) < reservation.NamedKeys {
+		return 0
+	}
+	return keys
 }
 
 // rate keeps two digits of a small number, so that only nothing reads as 0.

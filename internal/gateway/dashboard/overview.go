@@ -49,10 +49,11 @@ type recent struct {
 	// MorePaths have conflicts too, and come after these. Earlier and Later link to other pages of them.
 	MorePaths      int
 	Earlier, Later string
-	// Queued counts up to recentRuns.
-	Queued int
-	Live   []*api.LiveRun
-	Ended  []*api.Receipt
+	// MoreQueued says that there may be more than Queued.
+	Queued     int
+	MoreQueued bool
+	Live       []*api.LiveRun
+	Ended      []*api.Receipt
 }
 
 type contention struct {
@@ -72,8 +73,8 @@ type nodeRow struct {
 
 // QueuedRuns says how many runs wait for their turn.
 func (r *recent) QueuedRuns() string {
-	if r.Queued >= recentRuns {
-		return fmt.Sprint(recentRuns, " or more")
+	if r.MoreQueued {
+		return fmt.Sprint(r.Queued, " or more")
 	}
 	return fmt.Sprint(r.Queued)
 }
@@ -118,7 +119,8 @@ func overviewOf(r *http.Request, v *viewer, caller *api.Caller) (any, error) {
 }
 
 func recentOf(ctx context.Context, v *viewer, skipped int) (*recent, error) {
-	runs, err := v.cluster.Runs(ctx, &api.ListRunsRequest{Limit: recentRuns, SinceUnixNs: time.Now().Add(-recentSpan).UnixNano()})
+	since := time.Now().Add(-recentSpan).UnixNano()
+	runs, err := v.cluster.Runs(ctx, &api.ListRunsRequest{Limit: recentRuns, SinceUnixNs: since, StartedOnly: true})
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +128,7 @@ func recentOf(ctx context.Context, v *viewer, skipped int) (*recent, error) {
 	skipped = min(skipped, max(len(paths)-1, 0)/rowsShown*rowsShown)
 	paths = paths[skipped:]
 	r := &recent{Span: recentSpan, Contended: first(paths), Queued: len(runs.Queued), Live: runs.Live[:min(len(runs.Live), rowsShown/2)]}
-	r.MorePaths = len(paths) - len(r.Contended)
+	r.MorePaths, r.MoreQueued = len(paths)-len(r.Contended), runs.QueuedOmitted || r.Queued >= recentRuns
 	if skipped > 0 {
 		r.Earlier = fmt.Sprintf("/?skip=%d#contended", max(skipped-rowsShown, 0))
 	}

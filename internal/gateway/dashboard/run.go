@@ -84,6 +84,9 @@ func (p *runPage) note(part string, err error) {
 }
 
 func (p *runPage) addAttempts(ctx context.Context, cluster *client.Client) error {
+	if p.Receipt.GetNeverStarted() {
+		return nil
+	}
 	output := map[uint32][]byte{}
 	_, err := cluster.Logs(ctx, p.ID, false, func(frame *api.OutputFrame) {
 		output[frame.Attempt] = append(output[frame.Attempt], frame.Data...)

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -22,22 +23,23 @@ type runsPage struct {
 	// KeepVersions is 0 unless older runs are left out.
 	KeepVersions uint64
 
-	Problem string
-	Live    []*api.LiveRun
-	Ended   []*api.Receipt
+	Problem       string
+	QueuedOmitted bool
+	Live          []*api.LiveRun
+	Ended         []*api.Receipt
 	// Links. First is empty on the first page.
 	First, MoreLive, Older string
 }
 
 func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	page := &runsPage{
-		Tenant: r.FormValue("tenant"), State: r.FormValue("state"), LostOn: r.FormValue("lost_on"),
+		Tenant: r.FormValue("tenant"), State: r.FormValue("state"), LostOn: strings.TrimSpace(r.FormValue("lost_on")),
 		States: []string{"live", api.Committed, "failed", api.Aborted, api.Killed},
 	}
 	skipped, _ := strconv.ParseUint(r.FormValue("skip"), 10, 20) // anything else is the first page
 	request := &api.ListRunsRequest{Tenant: page.Tenant, LostOn: page.LostOn, After: r.FormValue("after"), Limit: pageRows}
 	if request.LiveOnly = page.State == "live"; request.LiveOnly {
-		request.Limit += uint32(skipped)
+		request.Limit += uint32(skipped) + 1
 	} else {
 		request.Outcome = page.State
 	}
@@ -64,7 +66,12 @@ func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	live := slices.Concat(runs.Live, runs.Queued)
 	live = live[min(len(live), int(skipped)):]
 	page.Live, page.Ended = live[:min(len(live), pageRows)], runs.Ended
-	if len(live) >= pageRows {
+	if !request.LiveOnly && len(live) == pageRows { // the limit may have cut it
+		request.LiveOnly, request.Limit = true, pageRows+1
+		more, _ := v.cluster.Runs(ctx, request) // without it there is no link
+		live = slices.Concat(more.GetLive(), more.GetQueued())
+	}
+	if page.QueuedOmitted = runs.QueuedOmitted; len(live) > pageRows {
 		page.MoreLive = link("live", "skip", strconv.FormatUint(skipped+pageRows, 10))
 	}
 	if runs.Next != "" {

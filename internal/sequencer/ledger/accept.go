@@ -70,7 +70,7 @@ func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
 	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, rm.now.UnixNano(), r.Accepted
 	s.add(r, t)
 	rm.draft.record().Kind = kind
-	if accept.Killed && accept.Ending != nil {
+	if r.unstarted = accept.Killed; accept.Killed && accept.Ending != nil {
 		return rm.finish(r, &pb.Finish{Receipt: accept.Ending})
 	} else if accept.Killed {
 		return rm.kill(&pb.Kill{Run: accept.Run})

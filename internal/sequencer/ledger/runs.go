@@ -56,6 +56,7 @@ type run struct {
 	level     reservation.Level // the least at which its next attempt reserves
 	kind      reservation.Kind  // as of its last abort
 	length    time.Duration     // of its first attempt, if that lost
+	unstarted bool              // it was accepted only to be ended
 	tolerated bool              // its tenant has counted it as held up by a flood
 	finished  bool              // an attempt has run to its end
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
@@ -64,7 +65,7 @@ type run struct {
 	watchers             []*call
 	imported             map[keys.Key]bool
 	publication          *publication
-	_                    [16]byte // to a whole number of cache lines
+	_                    [8]byte // to a whole number of cache lines
 }
 
 func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }

@@ -153,8 +153,10 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 		panic(fmt.Sprintf("ledger: version %d follows version %d", commit.Version, s.head))
 	}
 	s.head, s.newest = commit.Version, commit
-	r.tenant.commits++
-	r.tenant.cost += uint64(end.Receipt.Cost)
+	if !end.Receipt.Bookkeeping {
+		r.tenant.commits++
+		r.tenant.cost += uint64(end.Receipt.Cost)
+	}
 	own := commit.Mutations
 	switch {
 	case r.publication != nil:

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// namedKeys is how many reserved keys `reservations` can name.
-	namedKeys = 8
+	// NamedKeys is how many reserved keys `reservations` can name.
+	NamedKeys = 8
 	// footprintKeys bounds what a run remembers of its attempts. A reserving attempt asks for the rest as it goes.
 	footprintKeys = 250_000
 )
@@ -58,7 +58,7 @@ func (f *Footprint) Add(key keys.Key, use Use, name string) {
 		use |= lostAgain
 	}
 	f.uses[key] |= use
-	if name != "" && len(f.names) < namedKeys && !slices.Contains(f.names, name) {
+	if name != "" && len(f.names) < NamedKeys && !slices.Contains(f.names, name) {
 		f.names = append(f.names, name)
 	}
 }

@@ -272,9 +272,10 @@ func (c *Campaign) Ending(run Run) *api.Receipt {
 	for _, number := range c.predecessors[run.Number] {
 		if c.entries[number].outcome.failed() {
 			detail := fmt.Sprintf(
-				"It had to wait for run %s, which failed. `branchyard campaign retry %s` tries both again.",
+				"It had to wait for run %s, which failed. `branchyard campaign retry %s --tenant %s` tries both again.",
 				c.run(number).ID,
 				c.Name(),
+				c.header.Status.Tenant,
 			)
 			return &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonPredecessorFailed, Detail: detail}
 		}

@@ -280,6 +280,20 @@ func TestProgressStaysShortAndCoversTheWholeCampaign(t *testing.T) {
 	}
 }
 
+func TestProgressKeepsTheCountsOfAPause(t *testing.T) {
+	c, now := New(&pb.CampaignHeader{Status: &api.Campaign{}}), time.Unix(0, 0)
+	for step := range 10_000 {
+		if now = now.Add(100 * time.Millisecond); step == 7 {
+			now = now.Add(time.Minute)
+		}
+		c.counts[committed]++
+		c.Sample(now)
+	}
+	if samples := c.Status().Progress; samples[1].Succeeded != 7 || samples[2].UnixNs < int64(time.Minute) {
+		t.Errorf("the samples begin %v", samples[:3])
+	}
+}
+
 func TestAWindowOpensWhileRunsPassAndClosesWhenTheyStop(t *testing.T) {
 	const base = 10
 	var w Window

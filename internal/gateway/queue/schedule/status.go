@@ -135,7 +135,8 @@ func (c *Campaign) countFailure(id string, receipt *api.Receipt) {
 	}
 }
 
-// Sample notes the campaign's progress. The newest sample moves on until it is a fair step after the one before.
+// Sample notes the campaign's progress. Each sample holds until the next. While the counts keep changing, the newest
+// moves on until it is a fair step after the one before.
 func (c *Campaign) Sample(now time.Time) {
 	status := c.header.Status
 	sample := &api.CampaignProgress{UnixNs: now.UnixNano(), Succeeded: c.counts[committed] + c.counts[dryRun]}
@@ -148,15 +149,25 @@ func (c *Campaign) Sample(now time.Time) {
 	if samples[last].Succeeded == sample.Succeeded && samples[last].Failed == sample.Failed {
 		return
 	}
+	heldFor := func(i int) int64 { return samples[i+1].UnixNs - samples[i].UnixNs }
 	step := max(int64(time.Second), (sample.UnixNs-status.CreatedUnixNs)/maxSamples)
-	if last > 0 && samples[last].UnixNs-samples[last-1].UnixNs < step {
+	if last > 0 && max(heldFor(last-1), sample.UnixNs-samples[last].UnixNs) < step {
 		samples = samples[:last]
 	}
 	if len(samples) == maxSamples {
-		for i := range maxSamples / 2 {
-			samples[i] = samples[2*i]
+		// Leave out the one that changes the least area of a chart.
+		area := func(i int) float64 {
+			apart := func(a, b uint32) float64 { return float64(max(a, b) - min(a, b)) }
+			was, is := samples[i-1], samples[i]
+			return float64(heldFor(i)) * (apart(was.Succeeded, is.Succeeded) + apart(was.Failed, is.Failed))
 		}
-		samples = samples[:maxSamples/2]
+		least := 1
+		for i := 2; i < last; i++ {
+			if area(i) < area(least) {
+				least = i
+			}
+		}
+		samples = slices.Delete(samples, least, least+1)
 	}
 	samples = append(samples, sample)
 	status.Progress = samples
