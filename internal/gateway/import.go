@@ -128,6 +128,11 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	if err != nil {
 		return nil, err
 	}
+	markers, err := g.reviewedIn(ctx, who, header.Message)
+	if err != nil {
+		return nil, err
+	}
+	values = append(values, markers.claims(id)...)
 	if early.needsCheck {
 		if reserved != nil { // its holds would park the worker's run, which needs an id of its own
 			if reserved.abandon(); id == reserved.attempt.Run {
@@ -149,6 +154,9 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		}
 		if early.base != nil && *early.base < run.fork {
 			i.seen = new(g.stores.At(tenant.Name, *early.base))
+		}
+		if err := i.holdUnclaimed(ctx, markers); err != nil {
+			return err
 		}
 		if len(header.Conflicts) > 0 {
 			return i.nameGivenConflicts(ctx, header.Conflicts, rules)

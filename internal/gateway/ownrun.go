@@ -108,6 +108,8 @@ func (r *ownRun) finish(err error) (*api.Receipt, error) {
 	if lost, ok := errors.AsType[conflicted](err); ok {
 		verdict.Reason, verdict.Conflicts, err = api.ReasonConflict, lost.conflicts, nil
 		verdict.Detail = fmt.Sprintf("Another commit changed %q meanwhile. Look at it, and try again.", lost.conflicts[0].Path)
+	} else if landed, ok := errors.AsType[alreadyLanded](err); ok {
+		verdict.Reason, verdict.Detail, err = api.ReasonAlreadyDone, landed.Error(), nil
 	} else {
 		explain(verdict, err)
 	}

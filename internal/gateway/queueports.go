@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
@@ -23,8 +24,6 @@ import (
 )
 
 const (
-	// announceWait is how long a write to the queue waits for another gateway to have read it.
-	announceWait = 2 * time.Second
 	// bookkeepingLimit ends a write to the queue whose gateway has stalled.
 	bookkeepingLimit = time.Minute
 	// bookkeepingSummary tells such a write from other runs. No command has it, since the parentheses would be quoted.
@@ -284,14 +283,18 @@ func (p queuePorts) Withdraw(ctx context.Context, tenant string) {
 
 func (p queuePorts) Announce(ctx context.Context, place queue.Place) {
 	changed := &pb.QueueChanged{Tenant: place.Tenant, Campaign: place.Campaign}
-	ctx, cancel := context.WithTimeout(ctx, announceWait)
+	ctx, cancel := context.WithTimeout(ctx, queue.AnnounceWait)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, n := range p.g.currentRoster().schedulers {
 		if n.Name != p.g.node.Name {
-			// One that misses this finds the runs within a few seconds, or when it is asked for one.
 			calls.Go(func() {
-				_, _ = queueChanged.Call(ctx, p.g.node.Peers.To(n.Address), changed)
+				for {
+					_, err := queueChanged.Call(ctx, p.g.node.Peers.To(n.Address), changed)
+					if err == nil || !sleep.For(ctx, retryDelay) {
+						return
+					}
+				}
 			})
 		}
 	}

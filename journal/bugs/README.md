@@ -639,3 +639,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Small faults of the dashboard](dashboards-small-faults.md) | other | fixed |
 | [The queue's own writes counted as commits](queue-writes-count-as-commits.md) | other | fixed |
 | [Lists were wrong while a scheduler was silent, or the queue long](silent-scheduler-shows-none-live.md) | queue | fixed |
+| [A large revert invents a conflict](large-revert-invents-a-conflict.md) | operator | fixed |
+| [A restore with the same keys misleads an import](restore-with-the-same-keys-misleads-import.md) | operator | fixed |
+| [A reviewed run lands twice](reviewed-run-lands-twice.md) | operator | fixed |
+| [A paused gateway starts a queued id](paused-gateway-starts-a-queued-id.md) | queue | fixed |
+| [A resent retry retries twice](resent-retry-retries-twice.md) | queue | fixed |
+| [An unread message is lost](unread-message-is-lost.md) | unheard | fixed |
+| [The default tenant reverts imports of 0.4](default-reverts-imports-of-0.4.md) | upgrade | fixed |

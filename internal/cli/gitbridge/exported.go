@@ -134,7 +134,8 @@ func (v *verifier) verify(e *export) error {
 		return cmp.Or(err, foreign)
 	}
 	for _, origin := range origins {
-		if (e.cluster == "" || origin.Cluster == "" || e.cluster == origin.Cluster) && e.cluster != v.caller.Cluster {
+		// An origin has this cluster's own name if both were founded with the same keys.
+		if e.cluster == "" || e.cluster == origin.Cluster || origin.Cluster == "" && e.cluster != v.caller.Cluster {
 			if e.inherited = e.version <= origin.Version; e.inherited {
 				return nil
 			}

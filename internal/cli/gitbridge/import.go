@@ -198,9 +198,13 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	if err != nil {
 		return nil, err
 	}
+	reviewed, err := i.reviewedTrailers(bases, p)
+	if err != nil {
+		return nil, err
+	}
 	header := &api.ImportHeader{
 		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,
-		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + mergedWith + access.GitTrailer + i.revision,
+		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + mergedWith + reviewed + access.GitTrailer + i.revision,
 	}
 	for _, path := range p.conflicts {
 		header.Conflicts = append(header.Conflicts, api.QuotePath(within(dir, path)))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/tasks"
@@ -15,16 +16,22 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
+// AnnounceWait is how long an addition waits for a gateway that does not confirm it. So a Directory that began to read
+// the queue no longer ago than this has every run whose caller has been answered.
+const AnnounceWait = 2 * time.Second
+
 // A Directory says which open campaign has a run id. Every gateway has one, for all tenants, so that a request
 // with an id that is not queued need ask nobody. It holds hashes, in about 30 bytes a run.
 type Directory struct {
+	runtime tasks.Runtime
 	storage Storage
 	seed    maphash.Seed
 
-	syncing lock          // guards this group, and is held to change the rest
-	synced  atomic.Uint64 // the first version that it lacks
-	token   string        // the root's, then
-	serial  uint32        // of the last listing
+	syncing lock                      // guards this group, and is held to change the rest
+	synced  atomic.Uint64             // the first version that it lacks
+	readAt  atomic.Pointer[time.Time] // when the last whole read began
+	token   string                    // the root's, then
+	serial  uint32                    // of the last listing
 	byPlace map[Place]*listing
 
 	mutex    sync.RWMutex
@@ -45,7 +52,7 @@ type listing struct {
 
 func newDirectory(runtime tasks.Runtime, storage Storage) *Directory {
 	return &Directory{
-		storage: storage, seed: maphash.MakeSeed(), syncing: newLock(runtime, 1), byPlace: map[Place]*listing{},
+		runtime: runtime, storage: storage, seed: maphash.MakeSeed(), syncing: newLock(runtime, 1), byPlace: map[Place]*listing{},
 		listings: map[uint32]*listing{}, byHash: map[uint64]uint32{}, others: map[uint64][]uint32{},
 	}
 }
@@ -113,18 +120,21 @@ func (d *Directory) Tenants() (tenants []string) {
 	return slices.Compact(tenants)
 }
 
-// Sync brings the directory up to a version. If no queue has changed, that takes one read.
+// Sync brings the directory up to a version, and to within AnnounceWait of the call. If no queue has changed, that takes one read.
 func (d *Directory) Sync(ctx context.Context, version uint64) error {
-	if d.synced.Load() > version {
+	recently := d.runtime.Now().Add(-AnnounceWait)
+	isCurrent := func() bool { return d.synced.Load() > version && d.readAt.Load().After(recently) }
+	if isCurrent() {
 		return nil
 	}
 	if err := d.syncing.acquire(ctx); err != nil {
 		return err
 	}
 	defer d.syncing.release()
-	if d.synced.Load() > version {
+	if isCurrent() {
 		return nil
 	}
+	began := d.runtime.Now()
 	head, _, err := d.storage.Head(ctx) // which serves those who wait their turn too
 	if err != nil {
 		return err
@@ -139,6 +149,7 @@ func (d *Directory) Sync(ctx context.Context, version uint64) error {
 		}
 		d.token = token
 	}
+	d.readAt.Store(&began)
 	d.synced.Store(head + 1)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
@@ -139,10 +140,18 @@ func (j *Job) effect(effect *api.Effect) error {
 // ended returns the end of a run that the tenant may see. Another tenant's run looks like no run.
 func (j *Job) ended(ctx context.Context, run string) (*pb.End, error) {
 	end, _, err := j.History.Receipt(ctx, j.Tenant.Name, run, j.Index)
-	if err == nil && (end == nil || end.Receipt.Bookkeeping || (end.Receipt.Owner() != j.Tenant.Name && !j.Operator)) {
+	if err == nil && (end == nil || end.Receipt.Bookkeeping || (ownerOf(end) != j.Tenant.Name && !j.Operator)) {
 		return nil, fmt.Errorf("tenant %s has no ended run %q", j.Tenant.Name, run)
 	}
 	return end, err
+}
+
+// ownerOf counts a commit as the operator's if it may be: an import, a revert or a policy that release 0.4 stored.
+func ownerOf(end *pb.End) string {
+	r := end.Receipt
+	operatorsKind := r.Summary == "import" || r.Summary == "policy set" || strings.HasPrefix(r.Summary, "revert ")
+	inDoubt := r.Tenant == api.DefaultTenant && r.Outcome == api.Committed && !end.DefaultsOwn
+	return api.OwnerOf(r.Tenant, r.Operators || operatorsKind && inDoubt)
 }
 
 // lookupGroup is how many files are fetched in one round trip.

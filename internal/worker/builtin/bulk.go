@@ -34,6 +34,8 @@ type bulk struct {
 	*undoer
 	// start is the workspace before the oldest of the commits.
 	start branch.Snapshot
+	// touched has, sorted, the key of each file that each of them changed, and those of the directories above.
+	touched func() ([]keys.Key, error)
 	// head is the version that chunks are made on. It moves up for as long as every chosen file is reserved.
 	head uint64
 	held int
@@ -158,14 +160,49 @@ func (b *bulk) findPlain(paths []string, old, committed []*pb.Entry) ([]bool, er
 	if err != nil {
 		return nil, err
 	}
+	touched, err := b.touched()
+	if err != nil {
+		return nil, err
+	}
+	times := func(key keys.Key) int {
+		from, _ := slices.BinarySearch(touched, key)
+		to, _ := slices.BinarySearch(touched, key+1)
+		return to - from
+	}
 	plain := make([]bool, len(paths))
 	for i, path := range paths {
 		plain[i] = sameFile(now[i], committed[i]) && sameFile(first[i], old[i]) && b.Branch.RuleOf(path).Check == ""
+		plain[i] = plain[i] && times(keys.File(path)) == 1 && times(keys.Dir(path)) == 0
 		for ; path != "" && plain[i]; path = keys.Parent(path) {
-			plain[i] = !blocked[keys.Parent(path)]
+			plain[i] = !blocked[keys.Parent(path)] && times(keys.File(keys.Parent(path))) == 0
 		}
 	}
 	return plain, nil
+}
+
+// touchedBy returns what bulk.touched has. Snapshots cannot tell it, since a path that is missing has no version.
+func (u *undoer) touchedBy(versions []uint64) (touched []keys.Key, err error) {
+	dirs := map[keys.Key]bool{}
+	for _, version := range versions {
+		end, err := u.commitAt(version)
+		if err != nil {
+			return nil, err
+		}
+		for m, err := range u.History.Mutations(u.ctx, u.Tenant.Name, end) {
+			if err != nil {
+				return nil, err
+			} else if !changesFile(m) {
+				continue
+			}
+			touched = append(touched, keys.File(m.Key))
+			for dir := keys.Parent(m.Key); dir != "" && !dirs[keys.Dir(dir)]; dir = keys.Parent(dir) {
+				dirs[keys.Dir(dir)] = true
+			}
+		}
+	}
+	touched = slices.AppendSeq(touched, maps.Keys(dirs))
+	slices.Sort(touched)
+	return touched, nil
 }
 
 // sameFile reports whether two lookups found one version of a file, or both found nothing.

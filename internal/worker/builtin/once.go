@@ -18,10 +18,7 @@ import (
 // ErrAlreadyDone marks an apply or a revert that has taken effect before.
 var ErrAlreadyDone = errors.New("nothing was committed")
 
-// An id may be used again once its receipt is collected. A serial never is.
-func appliedMarker(end *pb.End) string {
-	return fmt.Sprintf("%sapplied/%d", access.MarkerPrefix, end.Serial)
-}
+func appliedMarker(end *pb.End) string { return access.AppliedMarker(end.Serial) }
 
 const landedFamily = "landed the work of this snapshot"
 

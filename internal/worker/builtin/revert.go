@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -25,6 +27,7 @@ func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 	}
 	u := &undoer{Job: j, ctx: ctx}
 	u.bulk = bulk{undoer: u, start: j.History.At(j.Tenant.Name, versions[0]-1), head: j.Branch.Version(), chosen: map[uint64]map[int][]bool{}}
+	u.bulk.touched = sync.OnceValues(func() ([]keys.Key, error) { return u.touchedBy(versions) })
 	unmarked, err := j.unmarkedReverts(ctx, versions[0])
 	if err != nil {
 		return err
@@ -75,7 +78,7 @@ func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (version
 			if err != nil {
 				return nil, err
 			}
-			if end.Receipt.Owner() != revert.Tenant || end.Receipt.Bookkeeping {
+			if ownerOf(end) != revert.Tenant || end.Receipt.Bookkeeping {
 				continue
 			}
 			if cancels, err := j.cancelsLast(ctx, end, versions); err != nil {

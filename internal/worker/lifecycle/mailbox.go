@@ -34,3 +34,5 @@ func (k socket) Take(mailbox string, polling bool) ([]byte, func(), error) {
 		}
 	}, nil
 }
+
+func (k socket) MayNotHaveHeard() { k.session.unheard.Store(true) }

@@ -146,6 +146,8 @@ type Socket interface {
 	AppendLines(path string, data []byte) error
 	// RestartUnheard says that whoever called Submit or SubmitOrRestart had gone before the next attempt began.
 	RestartUnheard()
+	// MayNotHaveHeard says that nobody can tell whether such a reply, or a message, was read.
+	MayNotHaveHeard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
 	// Take receives a message. If there is none, putBack is nil, and one that is polling has read nothing.

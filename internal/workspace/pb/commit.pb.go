@@ -436,7 +436,9 @@ type End struct {
 	// Never logged. A store sets it in place of the output and kept changes, once the horizon has passed head.
 	Collected bool `protobuf:"varint,12,opt,name=collected,proto3" json:"collected,omitempty"`
 	// Always set. From the first record that has it, every revert has left a marker.
-	MarksReverts  bool `protobuf:"varint,13,opt,name=marks_reverts,json=marksReverts,proto3" json:"marks_reverts,omitempty"`
+	MarksReverts bool `protobuf:"varint,13,opt,name=marks_reverts,json=marksReverts,proto3" json:"marks_reverts,omitempty"`
+	// A commit under the default tenant is known to be that tenant's. Release 0.4 left the operator's own unmarked.
+	DefaultsOwn   bool `protobuf:"varint,20,opt,name=defaults_own,json=defaultsOwn,proto3" json:"defaults_own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,13 @@ func (x *End) GetCollected() bool {
 func (x *End) GetMarksReverts() bool {
 	if x != nil {
 		return x.MarksReverts
+	}
+	return false
+}
+
+func (x *End) GetDefaultsOwn() bool {
+	if x != nil {
+		return x.DefaultsOwn
 	}
 	return false
 }
@@ -658,7 +667,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x01(\rR\x06chunks\x12\x1b\n" +
 	"\x06policy\x18\a \x01(\tH\x00R\x06policy\x88\x01\x01\x126\n" +
 	"\bsearches\x18\x14 \x03(\v2\x1a.branchyard.cluster.SearchR\bsearchesB\t\n" +
-	"\a_policy\"\x8f\x03\n" +
+	"\a_policy\"\xb2\x03\n" +
 	"\x03End\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
@@ -671,7 +680,8 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\voutput_lost\x18\v \x01(\bR\n" +
 	"outputLost\x12\x1c\n" +
 	"\tcollected\x18\f \x01(\bR\tcollected\x12#\n" +
-	"\rmarks_reverts\x18\r \x01(\bR\fmarksReverts\"\x87\x01\n" +
+	"\rmarks_reverts\x18\r \x01(\bR\fmarksReverts\x12!\n" +
+	"\fdefaults_own\x18\x14 \x01(\bR\vdefaultsOwn\"\x87\x01\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +

@@ -147,6 +147,7 @@ func (m *End) CloneVT() *End {
 	r.OutputLost = m.OutputLost
 	r.Collected = m.Collected
 	r.MarksReverts = m.MarksReverts
+	r.DefaultsOwn = m.DefaultsOwn
 	if rhs := m.Receipt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Receipt }); ok {
 			r.Receipt = vtpb.CloneVT()
@@ -383,6 +384,9 @@ func (this *End) EqualVT(that *End) bool {
 		return false
 	}
 	if this.MarksReverts != that.MarksReverts {
+		return false
+	}
+	if this.DefaultsOwn != that.DefaultsOwn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -740,6 +744,18 @@ func (m *End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefaultsOwn {
+		i--
+		if m.DefaultsOwn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MarksReverts {
 		i--
 		if m.MarksReverts {
@@ -1062,6 +1078,9 @@ func (m *End) SizeVT() (n int) {
 	}
 	if m.MarksReverts {
 		n += 2
+	}
+	if m.DefaultsOwn {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2202,6 +2221,26 @@ func (m *End) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MarksReverts = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultsOwn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultsOwn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3469,6 +3508,26 @@ func (m *End) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MarksReverts = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultsOwn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultsOwn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

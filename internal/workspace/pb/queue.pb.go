@@ -39,8 +39,10 @@ type CampaignHeader struct {
 	ControlIndex uint64 `protobuf:"varint,6,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
 	// The runs with lower numbers may have started in a cluster from whose backup this one was restored.
 	RestoredBelow uint32 `protobuf:"varint,7,opt,name=restored_below,json=restoredBelow,proto3" json:"restored_below,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Hashes of the values that control_id had before, oldest first.
+	EarlierControls []uint64 `protobuf:"fixed64,20,rep,packed,name=earlier_controls,json=earlierControls,proto3" json:"earlier_controls,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CampaignHeader) Reset() {
@@ -120,6 +122,13 @@ func (x *CampaignHeader) GetRestoredBelow() uint32 {
 		return x.RestoredBelow
 	}
 	return 0
+}
+
+func (x *CampaignHeader) GetEarlierControls() []uint64 {
+	if x != nil {
+		return x.EarlierControls
+	}
+	return nil
 }
 
 // QueueIndex is what scheduling needs of a batch of runs.
@@ -733,7 +742,7 @@ var File_branchyard_cluster_queue_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x87\x02\n" +
+	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xb2\x02\n" +
 	"\x0eCampaignHeader\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.branchyard.v1.CampaignR\x06status\x12\x18\n" +
 	"\abatches\x18\x02 \x01(\rR\abatches\x12\x16\n" +
@@ -742,7 +751,8 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\n" +
 	"control_id\x18\x05 \x01(\tR\tcontrolId\x12#\n" +
 	"\rcontrol_index\x18\x06 \x01(\x04R\fcontrolIndex\x12%\n" +
-	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\"\x91\x01\n" +
+	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\x12)\n" +
+	"\x10earlier_controls\x18\x14 \x03(\x06R\x0fearlierControls\"\x91\x01\n" +
 	"\n" +
 	"QueueIndex\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12!\n" +

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	api "github.com/branchyard/branchyard/api"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -38,6 +39,11 @@ func (m *CampaignHeader) CloneVT() *CampaignHeader {
 		} else {
 			r.Status = proto.Clone(rhs).(*api.Campaign)
 		}
+	}
+	if rhs := m.EarlierControls; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlierControls = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -396,6 +402,15 @@ func (this *CampaignHeader) EqualVT(that *CampaignHeader) bool {
 	}
 	if this.RestoredBelow != that.RestoredBelow {
 		return false
+	}
+	if len(this.EarlierControls) != len(that.EarlierControls) {
+		return false
+	}
+	for i, vx := range this.EarlierControls {
+		vy := that.EarlierControls[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -921,6 +936,17 @@ func (m *CampaignHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierControls) > 0 {
+		for iNdEx := len(m.EarlierControls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierControls[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierControls)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.RestoredBelow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredBelow))
@@ -1795,6 +1821,9 @@ func (m *CampaignHeader) SizeVT() (n int) {
 	if m.RestoredBelow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredBelow))
 	}
+	if len(m.EarlierControls) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.EarlierControls)*8)) + len(m.EarlierControls)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2338,6 +2367,58 @@ func (m *CampaignHeader) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 20:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlierControls = append(m.EarlierControls, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlierControls) == 0 {
+					m.EarlierControls = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlierControls = append(m.EarlierControls, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierControls", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4145,6 +4226,58 @@ func (m *CampaignHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 20:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlierControls = append(m.EarlierControls, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlierControls) == 0 {
+					m.EarlierControls = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlierControls = append(m.EarlierControls, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierControls", wireType)
 			}
 		default:
 			iNdEx = preIndex

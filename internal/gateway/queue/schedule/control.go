@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -22,7 +24,7 @@ func (UnnamedError) Error() string { return "some failed runs have no id for the
 // IsChangedBy reports whether Control has anything to do.
 func (c *Campaign) IsChangedBy(request *api.ControlCampaignRequest) bool {
 	switch {
-	case request.FenceId != "" && request.FenceId == c.header.ControlId:
+	case request.FenceId != "" && c.hasObeyed(request.FenceId):
 		return false
 	case request.Action == api.ControlCampaignRequest_ACTION_CANCEL:
 		return c.counts[unended] > c.cancelled || c.header.Paused
@@ -58,8 +60,19 @@ func (c *Campaign) Control(request *api.ControlCampaignRequest, tries Tries) err
 		}
 		c.retry(tries)
 	}
+	if h := c.header; h.ControlId != "" {
+		kept := h.EarlierControls[max(0, len(h.EarlierControls)+1-rememberedControls):]
+		h.EarlierControls = append(kept, xxhash.Sum64String(h.ControlId))
+	}
 	c.header.ControlId = request.FenceId
 	return nil
+}
+
+// rememberedControls is how many other calls may change a campaign while one's client is still sending it again.
+const rememberedControls = 1024
+
+func (c *Campaign) hasObeyed(id string) bool {
+	return id == c.header.ControlId || slices.Contains(c.header.EarlierControls, xxhash.Sum64String(id))
 }
 
 func (c *Campaign) retry(tries Tries) {

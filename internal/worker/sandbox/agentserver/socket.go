@@ -32,6 +32,8 @@ type Branch interface {
 	AppendLines(path string, data []byte) error
 	// RestartUnheard says that whoever called Submit or SubmitOrRestart had gone before the next attempt began.
 	RestartUnheard()
+	// MayNotHaveHeard says that nobody can tell whether a reply that must be heard was read. The agent has to run again.
+	MayNotHaveHeard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
 	// Take receives a message. If there is none, putBack is nil, and one that is polling has read nothing.
@@ -60,8 +62,22 @@ type Server struct {
 // Serve answers one connection's requests in order, until it closes or sends something that is not a frame.
 func (s *Server) Serve(connection io.ReadWriter) {
 	meter := &meter{Reader: connection, large: &s.large, share: s.Memory}
-	defer meter.reset()
 	reader := bufio.NewReader(meter)
+	var unread []*stake // the caller sent more requests before it had read these
+	decide := func(lost bool) {
+		if len(unread) == 0 {
+			return
+		}
+		for _, k := range unread {
+			k.decide(lost)
+		}
+		unread = nil
+		s.large.Lock()
+		s.settle()
+		s.large.Unlock()
+	}
+	defer decide(true)
+	defer meter.reset()
 	for {
 		request, err := agent.ReadFrame(reader, maxRequestFields, maxRequestBytes)
 		if errors.Is(err, agent.ErrProtocol) {
@@ -74,15 +90,19 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		}
 		reply, stake := s.call(string(request[0]), request[1:], connection, meter)
 		sent, err := s.deliver(reply, connection, meter)
+		for _, k := range unread {
+			k.followed.Store(true)
+		}
 		if stake != nil {
-			if sent {
-				err = stake.await(reader)
-			} else {
-				stake.decide(true)
+			if unread = append(unread, stake); !sent {
+				decide(true)
 			}
-			s.large.Lock()
-			s.settle()
-			s.large.Unlock()
+		}
+		if len(unread) > 0 && err == nil {
+			var waiting bool
+			if waiting, err = await(unread, reader); err != nil || !waiting {
+				decide(waiting)
+			}
 		}
 		if err != nil {
 			return

@@ -23,6 +23,7 @@ type losing struct{ *branch.Branch }
 
 func (losing) ExpectRepair() error             { return nil }
 func (losing) SealUnder(func() func())         {}
+func (losing) MayNotHaveHeard()                {}
 func (losing) RestartUnheard()                 {}
 func (losing) SubmitOrRestart() (bool, error)  { return true, nil }
 func (l losing) Stale() ([]agent.Stale, error) { return l.Submit() }

@@ -34,9 +34,13 @@ type stake struct {
 	connection io.Writer
 	undo       func()
 	written    atomic.Bool
+	// followed says that a later reply has been written too. The kernel does not tell which of them is unread.
+	followed atomic.Bool
 
 	mu            sync.Mutex
 	decided, lost bool
+	// overtaken says that the connection's server is at work on a later request, and so cannot be waited for.
+	overtaken bool
 }
 
 // putAtStake needs s.settling.
@@ -61,12 +65,23 @@ func (k *stake) unread() (unread, gone bool) {
 	return unread, gone
 }
 
-// await follows a reply that has been written, until the next request comes or the connection ends, which is an error.
-func (k *stake) await(requests *bufio.Reader) error {
+// await follows a connection's written replies, until the next request comes or the connection ends, which is an error.
+// It reports whether any was unread then.
+func await(stakes []*stake, requests *bufio.Reader) (lost bool, err error) {
+	k := stakes[len(stakes)-1]
 	k.written.Store(true)
-	_, err := requests.Peek(1)
-	lost := errors.Is(err, unix.ECONNRESET)
-	if err != nil && !lost { // a caller that has only finished writing may yet read
+	overtake := func(busy bool) {
+		for _, k := range stakes {
+			k.mu.Lock()
+			k.overtaken = busy
+			k.mu.Unlock()
+		}
+	}
+	overtake(false)
+	if _, err = requests.Peek(1); err == nil {
+		lost, _ = k.unread()
+		overtake(lost)
+	} else if lost = errors.Is(err, unix.ECONNRESET); !lost { // a caller that has only finished writing may yet read
 		for pause := range sleep.Polls(limits.MaxTimeout) {
 			_, ended := k.connection.Write(nil)
 			if lost, _ = k.unread(); !lost || ended != nil {
@@ -75,8 +90,7 @@ func (k *stake) await(requests *bufio.Reader) error {
 			time.Sleep(pause)
 		}
 	}
-	k.decide(lost)
-	return err
+	return lost, err
 }
 
 func (k *stake) decide(lost bool) {
@@ -92,7 +106,7 @@ func (k *stake) fate(final bool) (lost, known bool) {
 	for !k.decided {
 		written := k.written.Load()
 		// Once the caller has gone, only the connection's own server can tell, since its read takes the error.
-		if unread, gone := k.unread(); !gone && (!final || unread || written) {
+		if unread, gone := k.unread(); !gone && (!final || unread || written) || k.overtaken {
 			return final && unread, final
 		}
 		k.mu.Unlock()
@@ -120,7 +134,9 @@ func (s *Server) settleLocked(final bool) {
 	s.settleExit()
 	for i, k := range slices.Backward(s.stakes) {
 		lost, known := k.fate(final)
-		if lost {
+		if lost && k.followed.Load() {
+			s.Branch.MayNotHaveHeard()
+		} else if lost {
 			k.undo()
 		}
 		if known {

@@ -21,6 +21,7 @@ type watched struct {
 }
 
 func (w *watched) SealUnder(hold func() func()) { w.hold.Store(&hold) }
+func (w *watched) MayNotHaveHeard()             { w.unheard.Store(true) }
 func (w *watched) RestartUnheard()              { w.unheard.Store(true) }
 
 // ask returns a connection in which the reply to a request waits.
