@@ -646,3 +646,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A resent retry retries twice](resent-retry-retries-twice.md) | queue | fixed |
 | [An unread message is lost](unread-message-is-lost.md) | unheard | fixed |
 | [The default tenant reverts imports of 0.4](default-reverts-imports-of-0.4.md) | upgrade | fixed |
+| [A changelog item landed under an indented heading](changelog-item-under-indented-heading.md) | merges | fixed |
+| [Two runs both added one setting](one-setting-merges-twice.md) | merges | fixed |
+| [`set_entry` ruined an entry in an unusual form](set-entry-ruins-the-file.md) | merges | fixed |

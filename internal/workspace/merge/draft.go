@@ -124,14 +124,9 @@ func (d *Draft) Entry(key string) (value []byte, found bool, reads []string, err
 	return []byte(text), found, d.named(table.Names(key)), nil
 }
 
-// findsAtOnce reports whether a search of sorted lines settles a key. It does not if white space follows the key in the file.
+// findsAtOnce reports whether a search of sorted lines settles a key.
 func (d *Draft) findsAtOnce(key string) bool {
-	if !isSorted(d.content) {
-		return false
-	}
-	offset, _ := searchKey(d.content, key)
-	rest, same := bytes.CutPrefix(d.content.Slice(offset, min(int64(len(key))+1, d.content.Len()-offset)), []byte(key))
-	return !same || len(bytes.TrimSpace(rest)) > 0
+	return format.SettingOf(key) == key && isSorted(d.content)
 }
 
 // named returns names if other branches' edits write them, and nil if only the whole file will do.

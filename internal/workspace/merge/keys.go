@@ -371,6 +371,11 @@ func (c *comparison) add(parents []string, before, after *format.Node, s *pb.Spl
 	if before == nil || after == nil {
 		s.Reads, s.Writes = append(s.Reads, node.Claims...), append(s.Writes, node.Claims...)
 	}
+	for _, side := range []*format.Node{before, after} {
+		if side != nil {
+			s.Reads, s.Writes = append(s.Reads, side.Aliases...), append(s.Writes, side.Aliases...)
+		}
+	}
 	if before != nil && (len(before.Children) > 0 || before.MayBeEmpty || (after == nil && len(parents) > 0)) {
 		s.Writes = append(s.Writes, presenceOf(path))
 	}

@@ -11,12 +11,12 @@ import (
 )
 
 var keyOrder = &rope.Order{Precedes: func(line, next []byte) bool {
-	key, isPair := format.KeyOf(line)
+	key, _ := format.KeyOf(line)
 	nextKey, _ := format.KeyOf(next)
-	return isPair && bytes.Compare(key, nextKey) < 0
+	return format.IsSimplePair(line) && bytes.Compare(key, nextKey) < 0
 }}
 
-// isSorted reports whether content is nothing but whole key=value lines in rising order,
+// isSorted reports whether content is nothing but whole, simple key=value lines in rising order,
 // so that a binary search is right. It is cheap for a rope that was spliced from one that was asked about.
 func isSorted(content rope.Rope) bool {
 	if content.Len() == 0 {
@@ -24,8 +24,7 @@ func isSorted(content rope.Rope) bool {
 	}
 	_, first := content.Line(0)
 	offset, last := content.Line(content.Newlines() - 1)
-	_, isPair := format.KeyOf(last)
-	return isPair && offset+int64(len(last)) == content.Len() && bytes.HasSuffix(last, []byte("\n")) &&
+	return format.IsSimplePair(last) && offset+int64(len(last)) == content.Len() && bytes.HasSuffix(last, []byte("\n")) &&
 		!bytes.HasPrefix(first, []byte(format.ByteOrderMark)) && content.Follows(keyOrder)
 }
 

@@ -28,14 +28,30 @@ func openTable(f *format.Format, text string) (*table, error) {
 func (t *table) check(key string) error {
 	node, missing := t.find(key)
 	hidden := len(missing) > 0 && node != t.root && len(node.Children) == 0 && node.Fixed ||
-		len(missing) == 0 && len(node.Provides) > 0 && strings.HasPrefix(t.of(node), "-") ||
+		len(missing) == 0 && node.Irregular || t.hasAlias(node, key) ||
 		len(missing) == 1 && slices.ContainsFunc(node.Children, func(other *format.Node) bool {
-			return !other.Repeats && (strings.TrimSpace(other.Key) == missing[0] || strings.HasPrefix(other.Key, missing[0]+" ;"))
+			return !other.Repeats && strings.HasPrefix(other.Key, missing[0]+" ;")
 		})
 	if hidden {
 		return errNotOneEntry(key)
 	}
 	return nil
+}
+
+// hasAlias reports whether another entry than the one found may set a key.
+func (t *table) hasAlias(found *format.Node, key string) bool {
+	name := t.nameOf(key)
+	return slices.ContainsFunc(t.root.Children, func(other *format.Node) bool {
+		return other != found && !other.Repeats && (other.Key == name || slices.Contains(other.Aliases, name))
+	})
+}
+
+// nameOf returns the name that a change to a key writes, in whatever form the file has it.
+func (t *table) nameOf(key string) string {
+	if t.pairs.Alias != nil {
+		key = t.pairs.Alias(key)
+	}
+	return nameOf(t.pairs.Path(t.root, key))
 }
 
 func errNotOneEntry(key string) error {
@@ -68,7 +84,7 @@ func (t *table) Names(key string) []string {
 		return nil
 	}
 	path := t.pairs.Path(t.root, key)
-	return append(presences(path[:len(path)-1]), nameOf(path))
+	return append(presences(path[:len(path)-1]), t.nameOf(key))
 }
 
 // Set returns the text with a key's value replaced, or with a new entry before the first that sorts after it.

@@ -1,8 +1,8 @@
 package format
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/base/lazy"
@@ -20,7 +20,8 @@ var Changelog = &Format{Name: "changelog", parse: parseChangelog, Plain: true}
 const (
 	releaseLevel = 0
 	labelLevel   = 7 // "Fixed:" or "**Fixed**"
-	textLevel    = 8
+	textLevel    = 8 // Indented labels and text come after it, by their margins.
+	deepestLevel = 127
 )
 
 // Ranks order what is inserted at one place so that nothing comes under a heading that it was not written under.
@@ -29,12 +30,22 @@ const (
 	listEndRank = "\x02"
 )
 
-func sectionRank(level int) string { return string(rune(3 + textLevel - level)) }
+func sectionRank(level int) string {
+	if level > textLevel {
+		return listEndRank + string(rune(deepestLevel-level))
+	}
+	return string(rune(3 + textLevel - level))
+}
 
 var (
 	bullet        = lazy.Regexp(`^\s*([-*+•]|\d{1,3}[.)])(\s|$)`)
 	hashes        = lazy.Regexp(`^#{1,6}`)
 	label         = lazy.Regexp(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
+	group         = lazy.Regexp(`^\[[^\]]+\]\s*$`)
+	markedTitle   = lazy.Regexp(`^(#{1,6}|={2,6})\s`)
+	blockStart    = lazy.Regexp(`(?i)^(</?(h[1-6]|details|summary|div|section)\b|\.\.(\s|$)|={2,6}\s)`)
+	releaseStart  = lazy.Regexp(`(?i)^\W*((version|release)\s+)?(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
+	fence         = lazy.Regexp("^(```+)[^`]*$|^(~~~+)[^~]*$")
 	releaseTitle  = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
 	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
 	sentence      = lazy.Regexp(`\pL[.!]\s*$`)
@@ -66,11 +77,13 @@ type changelogParser struct {
 	marked []*section
 	// outline says that headings start with stars, as in a GNU NEWS file.
 	outline bool
+	// unclosed has the first byte of each kind of block that was found to have no end.
+	unclosed [256]bool
 }
 
 func parseChangelog(text string, start int) (*Node, error) {
-	if strings.IndexByte(text, 0) >= 0 {
-		return nil, errors.New("it is not text")
+	if !isText(text) {
+		return nil, errNotText
 	}
 	root := &section{Node: &Node{}, level: releaseLevel - 1}
 	p := changelogParser{text: text, lines: splitLines(text, start), open: []*section{root}, sections: []*section{root}, outline: strings.Contains(text, "\n** ")}
@@ -151,6 +164,9 @@ func (p *changelogParser) openSection(first, last line, markup, level int) {
 		blank := items[len(items)-1]
 		blank.Key, blank.Repeats, blank.Rank = "the blank line after the items", false, listEndRank
 	}
+	if level >= labelLevel && margin(first) > 0 {
+		level = min(textLevel+margin(first), deepestLevel)
+	}
 	for p.open[len(p.open)-1].level >= level {
 		p.open = p.open[:len(p.open)-1]
 	}
@@ -183,7 +199,7 @@ func (p *changelogParser) underlineLevel(i int) int {
 	if i >= len(p.lines) {
 		return 0
 	}
-	text := strings.TrimRight(p.lines[i].text, " ")
+	text := strings.TrimSpace(p.lines[i].text)
 	if len(text) < 3 || strings.Trim(text, text[:1]) != "" {
 		return 0
 	}
@@ -193,15 +209,15 @@ func (p *changelogParser) underlineLevel(i int) int {
 // heading returns how many lines the heading at i takes, or 0 if there is none, the level of its markup, and its own.
 func (p *changelogParser) heading(i int) (count, markup, level int) {
 	l := p.lines[i]
-	title := l.text
+	title := l.text[margin(l):]
 	switch {
-	case p.outline && strings.HasPrefix(title, "* ") && releaseTitle().MatchString(title):
+	case p.outline && strings.HasPrefix(l.text, "* ") && releaseTitle().MatchString(title):
 		return 1, 1, releaseLevel
-	case l.blank() || bullet().MatchString(title) || isFence(l):
+	case l.blank() || bullet().MatchString(title) || p.blockEnd(i) > i:
 		return 0, 0, 0
-	case p.underlineLevel(i) > 0 && p.underlineLevel(i+2) == p.underlineLevel(i) && !p.lines[i+1].blank():
+	case p.isOverline(i):
 		count, markup, title = 3, p.underlineLevel(i), p.lines[i+1].text
-	case title[0] == ' ' || title[0] == '\t':
+	case margin(l) > 0 && !p.standsOut(i):
 		return 0, 0, 0
 	case title[0] == '#':
 		count, markup = 1, len(hashes().FindString(title))
@@ -213,7 +229,7 @@ func (p *changelogParser) heading(i int) (count, markup, level int) {
 		return 1, textLevel, releaseLevel
 	case releaseLine().MatchString(title):
 		return 1, labelLevel, releaseLevel
-	case label().MatchString(title):
+	case label().MatchString(title) || group().MatchString(title) || blockStart().MatchString(title):
 		return 1, labelLevel, labelLevel
 	default:
 		return 1, textLevel, textLevel
@@ -224,27 +240,71 @@ func (p *changelogParser) heading(i int) (count, markup, level int) {
 	return count, markup, markup
 }
 
-func isFence(l line) bool { return strings.HasPrefix(strings.TrimSpace(l.text), "```") }
+func (p *changelogParser) isOverline(i int) bool {
+	return p.underlineLevel(i) > 0 && p.underlineLevel(i+2) == p.underlineLevel(i) && !p.lines[i+1].blank()
+}
 
-// itemLength returns how many lines the item at i takes: its own, the wrapped and indented ones, and code blocks.
-func (p *changelogParser) itemLength(i int) int {
-	first := p.lines[i]
-	if first.blank() {
-		return 1
+func margin(l line) int { return len(l.text) - len(strings.TrimLeft(l.text, " \t")) }
+
+// standsOut tells an indented heading from an item with no bullet: it has a heading's form, or a list follows it.
+func (p *changelogParser) standsOut(i int) bool {
+	title, rest := strings.TrimSpace(p.lines[i].text), p.lines[i+1:]
+	next := slices.IndexFunc(rest, func(l line) bool { return !l.blank() })
+	return next >= 0 && bullet().MatchString(rest[next].text) || p.underlineLevel(i+1) > 0 || markedTitle().MatchString(title) ||
+		label().MatchString(title) || group().MatchString(title) || blockStart().MatchString(title) || releaseStart().MatchString(title)
+}
+
+// blockEnd returns the last line of the code block or comment that starts at i, or else i.
+func (p *changelogParser) blockEnd(i int) int {
+	text := strings.TrimSpace(p.lines[i].text)
+	var ends func(l line) bool
+	if found := fence().FindStringSubmatch(text); found != nil {
+		if p.underlineLevel(i) > 0 && (p.isOverline(i) || i > 0 && !p.lines[i-1].blank() && !bullet().MatchString(p.lines[i-1].text)) {
+			return i
+		}
+		ends = func(l line) bool { return strings.HasPrefix(l.text[margin(l):], found[1]+found[2]) }
+	} else if strings.HasPrefix(text, "<!--") && !strings.Contains(text, "-->") {
+		ends = func(l line) bool { return strings.Contains(l.text, "-->") }
 	}
-	margin := func(l line) int { return len(l.text) - len(strings.TrimLeft(l.text, " \t")) }
-	end, fenced := i+1, isFence(first)
+	if ends == nil || p.unclosed[text[0]] {
+		return i
+	}
+	last := slices.IndexFunc(p.lines[i+1:], ends)
+	p.unclosed[text[0]] = last < 0
+	return i + 1 + last
+}
+
+// itemLength returns how many lines the item at i takes: its own, the wrapped and indented ones, code blocks and comments.
+func (p *changelogParser) itemLength(i int) int {
+	end := p.blockEnd(i) + 1
+	if p.lines[i].blank() || end > i+1 {
+		return end - i
+	}
 	for next := end; next < len(p.lines); next++ {
-		l := p.lines[next]
-		if l.blank() {
+		if p.lines[next].blank() {
 			continue
 		}
-		if !fenced && margin(l) <= margin(first) {
-			if count, _, level := p.heading(next); next > end || bullet().MatchString(l.text) || (count > 0 && level != textLevel) {
-				break
-			}
+		if p.endsItem(p.lines[i], next, next > end) {
+			break
 		}
-		end, fenced = next+1, fenced != isFence(l)
+		next = p.blockEnd(next)
+		end = next + 1
 	}
 	return end - i
+}
+
+// endsItem reports whether the line at i, which may come after a gap, is no part of the item that starts with first.
+func (p *changelogParser) endsItem(first line, i int, gap bool) bool {
+	const bulletWidth, codeMargin = 2, 4
+	l := p.lines[i]
+	depth, text := margin(l)-margin(first), l.text[margin(l):]
+	if depth <= 0 && (gap || bullet().MatchString(text)) {
+		return true
+	}
+	marked := margin(l) < codeMargin && (markedTitle().MatchString(text) || p.underlineLevel(i+1) > 0)
+	if depth >= bulletWidth && !marked && (!gap || !group().MatchString(text) && !releaseStart().MatchString(text)) {
+		return false
+	}
+	count, _, level := p.heading(i)
+	return count > 0 && (level != textLevel || gap || depth < 0)
 }

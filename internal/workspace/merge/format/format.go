@@ -5,6 +5,7 @@
 package format
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -55,6 +56,10 @@ type Node struct {
 	Count bool
 	// Claims names things that only one of two concurrent edits may change by adding or removing such a node.
 	Claims []string
+	// Aliases are the other keys that a program may take an entry to set. A change to it is a change to them.
+	Aliases []string
+	// Irregular marks an entry that is not its key and then a value on one line.
+	Irregular bool
 
 	// Provides names the packages that this node defines, without their versions.
 	Provides []string
@@ -107,6 +112,10 @@ func (f *Format) Parse(text string) (*Node, error) {
 	}
 	return root, nil
 }
+
+var errNotText = errors.New("it has zero bytes, as UTF-16 does")
+
+func isText(text string) bool { return strings.IndexByte(text, 0) < 0 }
 
 func unknownVersion(version string) error {
 	return fmt.Errorf("version %q of the format is not known", version)

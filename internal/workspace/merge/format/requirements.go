@@ -35,6 +35,7 @@ var (
 	projectName      = lazy.Regexp(`^([A-Za-z0-9][\w.-]*)\s*($|[\[(<>=!~;@]|--)`)
 	requirementValue = lazy.Regexp(`^\s*[\w.-]*(.*?)([ \t]+#|[ \t]*\\?\r?\n|$)`)
 	eggName          = lazy.Regexp(`[#&]egg=([A-Za-z0-9][\w.-]*)`)
+	sourceName       = lazy.Regexp(`(?:^|/)([A-Za-z0-9][\w.-]*?)(?:-\d[^/]*\.(?:whl|zip|tar\.\w+)|\.git)(?:$|[\s@#;\[])`)
 	pythonSeparators = lazy.Regexp(`[-_.]+`)
 	inlineComment    = lazy.Regexp(`\s+#.*`)
 	listOption       = lazy.Regexp(`^(-[rce]|--(requirement|constraint|editable)\b)`)
@@ -48,6 +49,9 @@ func pythonName(name string) string {
 // parseRequirements gives an entry its continuation lines and the indented comments below it, where
 // pip-compile lists a pin's users. So two edits that disagree about who needs a pin change the same entry.
 func parseRequirements(text string, start int) (*Node, error) {
+	if !isText(text) {
+		return nil, errNotText
+	}
 	root := &Node{}
 	var entry *Node
 	continued := false
@@ -55,6 +59,7 @@ func parseRequirements(text string, start int) (*Node, error) {
 		switch {
 		case continued || (entry != nil && l.indent() > 0 && !l.blank() && l.isRemark()):
 			entry.End = l.end
+			entry.Irregular = entry.Irregular || !l.isRemark() && !strings.HasPrefix(strings.TrimSpace(l.text), "--")
 		case l.isRemark():
 			entry = nil
 			root.Children = append(root.Children, l.remark())
@@ -110,7 +115,10 @@ func requirement(l line) *Node {
 	if found := projectName().FindStringSubmatch(code); found != nil {
 		name = found[1]
 	} else if found := eggName().FindStringSubmatch(code); found != nil {
-		name = found[1]
+		name, node.Irregular = found[1], true
+	}
+	if found := sourceName().FindStringSubmatch(code); found != nil && (name == "" || name == code) {
+		node.Aliases = []string{pythonName(found[1])}
 	}
 	switch {
 	case strings.HasPrefix(code, "-") && !listOption().MatchString(code):
