@@ -38,6 +38,9 @@ func (g *gateway) watchPeers(ctx context.Context) {
 
 func (g *gateway) reportReach(beat *pb.Heartbeat) {
 	storeclient.Reach(g.storesReach.Load()).Report(beat)
+	if g.ready.Load() {
+		g.stores.ReportUnreached(beat)
+	}
 	if silences := g.silences.Load(); silences != nil {
 		beat.Silences = *silences
 	}

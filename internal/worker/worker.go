@@ -163,6 +163,7 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	default:
 		return
 	}
+	w.stores.ReportUnreached(beat)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	beat.Stuck = len(w.runs) > 0 && beat.Problem != ""

@@ -649,3 +649,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A changelog item landed under an indented heading](changelog-item-under-indented-heading.md) | merges | fixed |
 | [Two runs both added one setting](one-setting-merges-twice.md) | merges | fixed |
 | [`set_entry` ruined an entry in an unusual form](set-entry-ruins-the-file.md) | merges | fixed |
+| [Shards move to stores that nobody reaches](shards-move-to-unreachable-stores.md) | stores | fixed |

@@ -79,6 +79,7 @@ type store struct {
 	// reached is the newest version that it has answered for, and reachedAt is when it first did.
 	reached   atomic.Uint64
 	reachedAt atomic.Int64
+	answered  atomic.Bool // a probe, ever
 	parcels   parcelCount
 }
 

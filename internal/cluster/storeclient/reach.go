@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -40,22 +40,16 @@ func (r Reach) Report(beat *pb.Heartbeat) {
 
 // WatchReach reports the node's Reach each second, until ctx ends.
 func (c *Client) WatchReach(ctx context.Context, report func(Reach)) {
-	var answered sync.Map // the stores that ever have
-	unrefuted := func(s *store) bool { return !s.wire.Silent() }
-	proven := func(s *store) bool {
-		_, has := answered.Load(s)
-		return has && unrefuted(s)
-	}
 	for look, agreeing := c.phase, 0; c.runtime.Sleep(ctx, time.Second); look++ {
 		r := c.currentRoutes()
 		if len(r.groups) == 0 {
 			continue
 		}
-		for s := range r.holders() { // only a call shows silence, and an idle node makes none
+		for _, s := range c.allStores(r.config) { // only a call shows silence, and an idle node makes none
 			if !proven(s) || (look+s.number)%looksPerProbe == 0 {
 				send(storeapi.State, s.wire, &pb.StateRequest{}, func(_ *pb.ShardState, err error) {
 					if _, refused := errors.AsType[rpc.RemoteError](err); err == nil || refused {
-						answered.Store(s, true)
+						s.answered.Store(true)
 					}
 				})
 			}
@@ -74,15 +68,36 @@ func (c *Client) WatchReach(ctx context.Context, report func(Reach)) {
 	}
 }
 
-// holders returns the stores that have a shard.
-func (r *routes) holders() map[*store]bool {
-	holders := map[*store]bool{}
-	for _, g := range r.groups {
-		for _, s := range g.stores {
-			holders[s] = true
+func unrefuted(s *store) bool { return !s.wire.Silent() }
+func proven(s *store) bool    { return s.answered.Load() && unrefuted(s) }
+
+// allStores returns those of a configuration, with shards or without.
+func (c *Client) allStores(config *pb.Config) []*store {
+	var names []string
+	addresses := map[string]string{}
+	for _, node := range config.GetNodes() {
+		if node.Role == identity.Store {
+			names, addresses[node.Name] = append(names, node.Name), node.Address
 		}
 	}
-	return holders
+	return c.storesAt(names, addresses)
+}
+
+// ReportUnreached names in a heartbeat the stores that WatchReach has not heard from, or that have fallen silent.
+func (c *Client) ReportUnreached(beat *pb.Heartbeat) {
+	r := c.routes.Load()
+	if r == nil {
+		return
+	}
+	config := r.config
+	beat.UnreachedEpoch = config.GetEpoch()
+	for _, node := range config.GetNodes() {
+		if node.Role != identity.Store || node.Lost {
+			continue
+		} else if s, met := c.stores.Load(node.Address); !met || !proven(s.(*store)) {
+			beat.UnreachedStores = append(beat.UnreachedStores, node.Name)
+		}
+	}
 }
 
 func (r *routes) missesShard(answers func(*store) bool) bool {
