@@ -1,13 +1,14 @@
-# A renamed git hides a read (open)
+# A renamed git hid a read
 
 **Who found it.** A tester of the gaps that the journal admits, a model that wrote none of the code.
 
 **How it showed.** An agent ran git through a link named `git-branchyard`, listed a directory unrecorded, and committed that listing after a rival had changed it.
 
-**Cause.** The worker trusts a process of that name to have described its command.
+**Cause.** The worker trusted any process of that name to have described its command.
 
-**Fix.** None yet, and none was built. Checking the process's program or arguments would stop the script and not the agent. By reading the code, it can also open the objects under
-`.git/branchyard/objects/history`, read the sparse index, or ask the socket for an index, and none of those is a read. Closing them all means running git where the agent cannot reach it.
-Recording all that git opens would make `git status` conflict with every change beside the run's own.
+**Fix.** The name counts only if the process's parent runs the sandbox's own binary, which the worker sees for itself. So the sandbox's git now stays as the parent of every described command.
+That costs a waiting process, and three more looks at `/proc` for each object. Neither was timed.
 
-**Test.** `faults/run admitted/renamed-git-hides-a-read`, which is expected to fail.
+A hostile agent still has [other ways](history-objects-are-no-read.md).
+
+**Test.** `faults/run admitted/renamed-git-hides-a-read`.

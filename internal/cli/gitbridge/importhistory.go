@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/storedhistory"
 	"github.com/branchyard/branchyard/internal/workspace/githistory"
 )
@@ -33,9 +32,6 @@ func (i *importer) planHistory(bases []string) error {
 		return err
 	}
 	before, err := storedhistory.Manifest(i.ctx, i.Client, i.head)
-	if errors.Is(err, client.ErrDenied) { // by a gateway that has not been upgraded yet
-		return nil
-	}
 	if err != nil {
 		return err
 	}

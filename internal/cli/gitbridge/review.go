@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -133,10 +132,7 @@ func (s *stream) writeReview(base *export, receipt *api.Receipt, changes []*api.
 		Run: receipt.Id, Tenant: receipt.Tenant, Author: receipt.Author,
 		Message: receipt.Message, UnixNs: receipt.EndedUnixNs,
 	}
-	message := messageOf(commit)
-	for _, name := range []string{clusterTrailer, versionTrailer, hashTrailer, viewTrailer} {
-		message = strings.ReplaceAll(message, name, strings.TrimSuffix(name, ": ")+" ")
-	}
+	message := defuse(messageOf(commit), clusterTrailer, versionTrailer, hashTrailer, viewTrailer)
 	return s.endCommit(commit, message, false)
 }
 

@@ -126,11 +126,20 @@ func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) err
 	if view := viewOf(s.rules); view != "" {
 		message += viewTrailer + view + "\n"
 	} else { // an agent's message could otherwise supply one
-		message = strings.ReplaceAll(message, viewTrailer, strings.TrimSuffix(viewTrailer, ": ")+" ")
+		message = defuse(message, viewTrailer)
 	}
 	message = fmt.Sprintf("%s%s%s\n%s%d\n%s%x\n", message,
 		clusterTrailer, s.caller.Cluster, versionTrailer, commit.Version, hashTrailer, commit.Hash)
 	return s.endCommit(commit, message, fresh)
+}
+
+// defuse spoils some trailers in an agent's message, and those that would appear once git's forbidden NULs are taken out.
+func defuse(message string, trailers ...string) string {
+	message = strings.ReplaceAll(message, "\x00", "")
+	for _, name := range trailers {
+		message = strings.ReplaceAll(message, name, strings.TrimSuffix(name, ": ")+" ")
+	}
+	return message
 }
 
 // endCommit ends the commit under way. With fresh set, it has no files but those that were put.

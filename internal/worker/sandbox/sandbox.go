@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -270,21 +269,6 @@ func (s *sandbox) expired(now time.Time) bool { return now.After(s.expiresAt) }
 func (s *sandbox) alive() bool {
 	ended, err := s.init.poll(0)
 	return !ended && err == nil
-}
-
-// program names a process, given its id in the sandbox.
-func (s *sandbox) program(pid uint32) string {
-	name, err := os.ReadFile(fmt.Sprintf("/proc/%d/root/proc/%d/comm", s.initPID, pid))
-	if err != nil {
-		return ""
-	}
-	return strings.TrimSuffix(string(name), "\n")
-}
-
-// words returns a process's arguments.
-func (s *sandbox) words(pid uint32) []string {
-	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/root/proc/%d/cmdline", s.initPID, pid)) // it may have been killed
-	return strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
 }
 
 // destroy kills whatever is in the sandbox, waits until it is gone, and frees the rest.

@@ -31,6 +31,7 @@ const (
 
 // Program is the name of a process of the real git whose command has been described to the worker. The kernel renames
 // a process when it runs another program, so no hook or alias inherits it. It has at most 15 bytes.
+// The worker believes it only of a child of the sandbox's git.
 const Program = "git-branchyard"
 
 // The calls. Each takes a Request and returns a Reply.

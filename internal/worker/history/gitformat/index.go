@@ -140,18 +140,21 @@ func dirtyBitmap(entries []Entry) []byte {
 	return bigEndian.AppendUint32(bitmap, 0) // where the last marker word is
 }
 
-// ParseIndex reads an index of version 2 or 3, without its extensions. Its entries take at most twice its size.
+// ParseIndex reads an index of version 2 to 4, without its extensions. Its paths take at most three times its size.
 func ParseIndex(index []byte) (entries []Entry, err error) {
-	if len(index) < indexHeader || string(index[:7]) != "DIRC\x00\x00\x00" || index[7] != 2 && index[7] != 3 {
+	if len(index) < indexHeader || string(index[:7]) != "DIRC\x00\x00\x00" || index[7] < 2 || index[7] > compressedVersion {
 		return nil, ErrMalformed
 	}
-	rest := index[indexHeader:]
+	rest, room, previous := index[indexHeader:], 3*len(index), ""
 	for range bigEndian.Uint32(index[8:]) {
-		entry, size := parseEntry(rest)
+		entry, size := parseEntry(rest, index[7], previous)
 		if size == 0 || size > len(rest) {
 			return nil, ErrMalformed
 		}
-		entries, rest = append(entries, entry), rest[size:]
+		if room -= len(entry.Path); room < 0 {
+			return nil, ErrTooLarge
+		}
+		entries, rest, previous = append(entries, entry), rest[size:], entry.Path
 	}
 	if bytes.HasPrefix(rest, []byte("link")) { // a split index, whose other entries are in another file
 		return nil, ErrMalformed
@@ -160,7 +163,7 @@ func ParseIndex(index []byte) (entries []Entry, err error) {
 }
 
 // parseEntry returns the size 0 if there is no entry.
-func parseEntry(data []byte) (entry Entry, size int) {
+func parseEntry(data []byte, version byte, previous string) (entry Entry, size int) {
 	if len(data) < nameAt+2 {
 		return entry, 0
 	}
@@ -171,10 +174,37 @@ func parseEntry(data []byte) (entry Entry, size int) {
 		entry.IntentToAdd = bigEndian.Uint16(data[nameAt:])&flagIntentToAdd != 0
 		start += 2
 	}
+	if version == compressedVersion {
+		if entry.Path, size = parseCompressed(data[start:], previous); entry.Path == "" {
+			return entry, 0
+		}
+		return entry, start + size
+	}
 	length := bytes.IndexByte(data[start:], 0)
 	if length <= 0 {
 		return entry, 0
 	}
 	entry.Path = string(data[start:][:length])
 	return entry, (start + length + 8) &^ 7
+}
+
+// compressedVersion has each path as a count of bytes to take off the one before, and what follows the rest.
+const compressedVersion = 4
+
+// parseCompressed returns "" if there is no path.
+func parseCompressed(data []byte, previous string) (path string, size int) {
+	dropped := -1
+	for more := true; more; size++ {
+		if size == len(data) {
+			return "", 0
+		}
+		if dropped, more = (dropped+1)<<7|int(data[size]&0x7f), data[size] >= 0x80; dropped > len(previous) {
+			return "", 0
+		}
+	}
+	suffix, _, ends := bytes.Cut(data[size:], []byte{0})
+	if !ends {
+		return "", 0
+	}
+	return previous[:len(previous)-dropped] + string(suffix), size + len(suffix) + 1
 }

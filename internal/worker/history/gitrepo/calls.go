@@ -210,6 +210,9 @@ func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error
 	if err != nil {
 		return nil, err
 	}
+	if err := t.displaceSubmodules(changes, changed); err != nil {
+		return nil, err
+	}
 	widened := &state{t, maps.Clone(current.cone), current.superseded}
 	changes.cover(widened.cone)
 	if c.reply.Ignored, err = c.Branch.IgnoredNames(); err != nil {

@@ -21,7 +21,7 @@ type staged map[string][]gitformat.Entry
 func (t *trunk) compare(index []byte, omitted []string) (staged, error) {
 	entries, err := gitformat.ParseIndex(index)
 	if err != nil {
-		return nil, fmt.Errorf("git's index must be in one file, of version 2 or 3: %w", err)
+		return nil, fmt.Errorf("git's index must be in one file, of version 2 to 4: %w", err)
 	}
 	changes, skipped := staged{}, map[string]bool{}
 	for _, dir := range omitted {

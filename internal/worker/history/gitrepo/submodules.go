@@ -42,3 +42,21 @@ func (d *directory) addSubmodules(tree gitformat.Tree, version uint64) error {
 	}
 	return err
 }
+
+// displaceSubmodules takes those out of an index under which the run has files that will land. Git would not look there.
+func (t *trunk) displaceSubmodules(changes staged, changed []string) error {
+	above := cone{}
+	for i := 0; t.hasSubmodules && i < len(changed); i++ {
+		above.add(keys.Parent(changed[i]))
+	}
+	for dir := range above {
+		node, err := t.node(dir)
+		if err != nil {
+			return err
+		}
+		if node.Mode == gitformat.ModeSubmodule {
+			changes[dir] = nil
+		}
+	}
+	return nil
+}

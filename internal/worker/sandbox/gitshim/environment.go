@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
@@ -141,7 +140,8 @@ func becomeDescribed(git string, args []string) error {
 	if err != nil {
 		return err
 	}
-	return syscall.Exec(program, append([]string{git}, args...), os.Environ())
+	child := &exec.Cmd{Path: program, Args: append([]string{git}, args...), Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
+	return process{child}.runAsParent()
 }
 
 // useReplacements overrides a caller that turns off refs/replace. Without them, git rejects the trunk's trees.

@@ -57,6 +57,9 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 	if opened.Checking || c.printsIDs() || readsNames(c.name, c.args) {
 		return c.runRelayed(git)
 	}
+	if c.program != c.git {
+		return git.runAsParent()
+	}
 	return git.become()
 }
 
@@ -83,7 +86,7 @@ func (c *command) comesFromWorker(index []byte) bool {
 
 // executeWithIndex locks the index as git would, if the command may change it.
 func (c *command) executeWithIndex(request *gitcall.Request, index string) error {
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	holdSignals()
 	var lock *indexLock
 	if c.stages {
 		var err error
@@ -188,6 +191,10 @@ func (l *indexLock) release() {
 // signals are those that came while this program had something to clean up. They go on to git.
 var signals = make(chan os.Signal, 1)
 
+func holdSignals() {
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+}
+
 // A process is the real git, about to run.
 type process struct{ *exec.Cmd }
 
@@ -219,6 +226,12 @@ func (p process) useIndex(path string) {
 }
 
 func (p process) become() error { return syscall.Exec(p.Path, p.Args, p.Environ()) }
+
+// runAsParent is become for a gitcall.Program, which the worker knows by its parent.
+func (p process) runAsParent() error {
+	holdSignals()
+	return p.run()
+}
 
 func (p process) run() error {
 	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}

@@ -117,6 +117,9 @@ func traitsOf(name string, args []string) traits {
 			t.refusal = "what " + indexOnly + " does would not land, so change the file and not only the index. " +
 				"To stop tracking a new file, use `git reset origin/main -- PATH`"
 		}
+		if name == "update-index" && hasOption(args, "--skip-worktree", "--assume-unchanged") {
+			t.refusal = "a change to a tracked file lands whatever the index says, so undo it before exiting"
+		}
 	case "stash":
 		t.scans = hasOption(args, "-u", "-a", "--include-untracked", "--all") && args[0] != "show"
 		// Merge runs create, which does not compare files first, and so fails unless the index vouches for the unchanged ones.
