@@ -9,7 +9,8 @@ HERE=$(dirname "$(realpath "$0")")
 . "$HERE/helpers.sh"
 up
 act() {
-	land 'rm -rf lib; mkdir lib; echo base >lib/util'
+	land 'rm -rf lib; mkdir lib; echo first >lib/util'
+	land 'echo base >lib/util'
 	open_branch
 	base=$(x 'git rev-parse HEAD') || exit 2
 	land 'echo rival | tee -a lib/util lib/new'
@@ -33,7 +34,7 @@ for script in "$reset; echo mine >>lib/util; git checkout origin/main lib/new" \
 	'cp /usr/bin/git /tmp/copy; /tmp/copy restore --source $base lib/new' \
 	'echo $base >.git/refs/heads/main; git stash' '/usr/bin/git revert -n $base..HEAD' \
 	'git merge $(/usr/bin/git -c user.name=A -c user.email=a@b commit-tree -p HEAD -m Back $base^{tree})' \
-	'git diff $base | git apply -R' 'git archive $base | tar x'; do
+	'git diff $base | git apply -R' 'git archive $base | tar x' '/usr/bin/git checkout $base~ lib/util'; do
 	act "$script"
 	snapshot=$(by branch snapshot "$id" --keep .git) || exit 2
 	by run --json --from "$snapshot" -- true | grep -q git_undo || fail "a snapshot after $script was not refused"

@@ -650,3 +650,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Two runs both added one setting](one-setting-merges-twice.md) | merges | fixed |
 | [`set_entry` ruined an entry in an unusual form](set-entry-ruins-the-file.md) | merges | fixed |
 | [Shards move to stores that nobody reaches](shards-move-to-unreachable-stores.md) | stores | fixed |
+| [A hostile agent can read the repository unrecorded (open)](history-objects-are-no-read.md) | git | open |
+| [Git's index hid what would land](index-hides-what-lands.md) | git | fixed |
+| [Trees lack true ids (open)](trees-lack-true-ids.md) | git | open |
+| [A NUL in a message could forge an export's trailer](nul-forges-a-trailer.md) | other | fixed |

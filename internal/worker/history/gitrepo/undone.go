@@ -165,13 +165,19 @@ func (j judgement) review(path string) (*judgedFile, error) {
 	switch {
 	case f.sound[left]:
 		f.undone = false
-	case f.byGit && f.behind[left]:
+	case f.byGit && (f.behind[left] || j.isOlder(path, left)):
 		f.undone = true
 	case !f.undone:
 		f.sound[left], err = true, j.take(pathBytes/4)
 	}
 	f.writer, f.byGit = noWriter, false
 	return f, err
+}
+
+// isOlder reports whether a file is as the trunk had it even before the repository was made.
+func (j judgement) isOlder(path string, file gitformat.Node) bool {
+	source, isStored := j.objects.source(file.ID).(*blob)
+	return isStored && source.path == path && source.written <= j.firstHead()
 }
 
 // noWriter is the name of no program.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
@@ -20,6 +21,9 @@ type writers struct {
 
 // unpackers are the programs that write the files of a patch or an archive.
 var unpackers = []string{"patch", "tar", "unzip"}
+
+// sideOption settles a conflict in favour of one side.
+var sideOption = lazy.Regexp(` (--|-X ?|--strategy-option[= ])(ours|theirs) `)
 
 // NoteLookup implements branch.Repository.
 func (r *Repository) NoteLookup(by branch.FS, path string) error {
@@ -79,6 +83,9 @@ func (j judgement) mayGoBack(name string, by branch.FS) bool {
 		return slices.Contains(words, "--stdin") ||
 			slices.ContainsFunc(words, isRange) && slices.ContainsFunc(namesAmong(words), j.isLeftBehind)
 	}
+	if sideOption().MatchString(" " + strings.Join(words, " ") + " ") {
+		return false
+	}
 	names := namesAmong(words)
 	return !slices.ContainsFunc(names, j.asksForThePast) || slices.ContainsFunc(names, j.isLeftBehind)
 }
@@ -90,13 +97,12 @@ func (j judgement) exports(all []string) bool {
 	return printsFiles && slices.ContainsFunc(namesAmong(words), j.isLeftBehind)
 }
 
-// asksForThePast reports whether a word names a point of the history, counts back from the present, or picks a side.
+// asksForThePast reports whether a word names a point of the history, or counts back from the present.
 func (j judgement) asksForThePast(word string) bool {
 	name := startOf(word)
 	isListed := func(c *commit) bool { return isStartOf(c.id, name) }
 	return j.namesAVersion(j.trunk, name) || slices.ContainsFunc(j.trunk.commits, isListed) ||
-		name != word && slices.Contains([]string{"HEAD", "@", "main", "origin/main"}, name) ||
-		slices.Contains([]string{"ours", "theirs"}, strings.TrimLeft(word, "-X"))
+		name != word && slices.Contains([]string{"HEAD", "@", "main", "origin/main"}, name)
 }
 
 // isLeftBehind reports whether a word may stand for where the agent was before a move.
