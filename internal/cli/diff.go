@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -32,19 +33,19 @@ git apply takes, binary and large files included.`,
 			if !c.Flags().Changed("binary") {
 				binary = !WantsJSON(c.Command) && !term.IsTerminal(int(os.Stdout.Fd()))
 			}
-			write := patch.Write
-			if request.Whole = binary && !namesOnly; request.Whole {
-				write = patch.WriteWhole
-			}
+			request.Whole = binary && !namesOnly
 			out := bufio.NewWriter(c.OutOrStdout())
 			files, values := []map[string]any{}, []map[string]any{}
 			endings := gitbridge.NewLineEndings(c.Context(), c.Cluster)
 			defer endings.Close()
 			err := c.Cluster.Diff(c.Context(), request, func(diff *api.FileDiff) error {
+				write := func(to io.Writer) { patch.Write(to, diff) }
 				if request.Whole {
-					if err := endings.Clean(c.Context(), diff); err != nil {
+					cleaned, err := endings.Clean(c.Context(), diff)
+					if err != nil {
 						return err
 					}
+					write = func(to io.Writer) { patch.WriteCleaned(to, diff, cleaned) }
 				}
 				switch value := diff.Value; {
 				case value != nil && WantsJSON(c.Command):
@@ -55,14 +56,14 @@ git apply takes, binary and large files included.`,
 					file := map[string]any{"path": diff.Path, "kind": patch.Kind(diff)}
 					if !namesOnly {
 						var text bytes.Buffer
-						write(&text, diff)
+						write(&text)
 						withContent(file, "patch", text.Bytes())
 					}
 					files = append(files, file)
 				case namesOnly:
 					fmt.Fprintf(out, "%-6s %s\n", patch.Kind(diff), Inert(diff.Path))
 				default:
-					write(out, diff)
+					write(out)
 				}
 				return nil
 			})

@@ -654,3 +654,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Git's index hid what would land](index-hides-what-lands.md) | git | fixed |
 | [Trees lack true ids (open)](trees-lack-true-ids.md) | git | open |
 | [A NUL in a message could forge an export's trailer](nul-forges-a-trailer.md) | other | fixed |
+| [A large history was cut to one commit](large-history-is-cut-to-one-commit.md) | history | fixed |
+| [An import left out a new tag](import-omits-a-new-tag.md) | history | fixed |
+| [A binary patch did not apply in a SHA-256 repository](binary-patch-fails-in-sha256-repository.md) | imports | fixed |
+| [`diff` hid a change of line endings](diff-hides-new-line-endings.md) | imports | fixed |
+| [A replaced folder's ignored backup landed](replaced-folders-backup-lands.md) | mount | fixed |
+| [`--depends` protected nothing through a link, or as `dir/**.tsx`](depends-through-a-link.md) | other | fixed |

@@ -30,8 +30,11 @@ func (p *packer) compact(packs []githistory.Pack) ([]githistory.Pack, error) {
 	if err == nil && joined.Data.Size > githistory.MaxFileSize {
 		err = fmt.Errorf("it has grown past %d packs of %d MiB", githistory.MaxPacks, githistory.MaxFileSize>>20)
 	}
-	imports := newest.Imports()
-	joined.Import, joined.Earlier = imports[len(imports)-1], imports[:len(imports)-1]
+	if imports := newest.Imports(); len(imports) > 0 {
+		joined.Import, joined.Earlier = imports[len(imports)-1], imports[:len(imports)-1]
+	} else {
+		joined.Import, joined.TagsOnly = packs[first].Import, true
+	}
 	packs = append(packs[:first], joined)
 	for n, room := first, listedImports; n >= 0; n-- {
 		packs[n].Earlier = packs[n].Earlier[max(0, len(packs[n].Earlier)-room):]

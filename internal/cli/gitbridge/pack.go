@@ -59,14 +59,17 @@ func (p *packer) pack(before githistory.Manifest, room int64) (after githistory.
 	if len(deepened) > 0 { // git would take all that lies under a known revision for known
 		p.known, ends = nil, own
 	}
-	if ends, packed, err = p.cut(ends, room); !packed {
-		return after, false, err
-	}
-	tags, err := p.tags()
+	commits, err := p.newCommits(ends)
 	if err != nil {
 		return after, false, err
 	}
-	pack, err := p.write(p.repo, strings.Join(append(slices.Sorted(maps.Values(tags)), p.wanted()), "\n"), "--revs")
+	if len(commits) == 0 {
+		return p.packTags(before)
+	}
+	if ends, packed, err = p.cut(commits, ends, room); !packed {
+		return after, false, err
+	}
+	pack, tags, err := p.writeWithTags()
 	if err != nil {
 		return after, false, err
 	}
@@ -80,6 +83,30 @@ func (p *packer) pack(before githistory.Manifest, room int64) (after githistory.
 	})
 	after.Packs, err = p.compact(after.Packs)
 	return after, err == nil, err
+}
+
+// packTags is pack for a revision whose commits have all been imported.
+func (p *packer) packTags(before githistory.Manifest) (after githistory.Manifest, packed bool, err error) {
+	pack, tags, err := p.writeWithTags()
+	if err != nil {
+		return after, false, err
+	}
+	after = before
+	if after.Tags = withEarlier(tags, before.Tags); maps.Equal(after.Tags, before.Tags) {
+		return after, false, nil
+	}
+	if !slices.Contains(before.Files(), pack.Data) {
+		pack.Import, pack.TagsOnly = before.Packs[len(before.Packs)-1].Import, true
+		after.Packs, err = p.compact(append(slices.Clone(before.Packs), pack))
+	}
+	return after, err == nil, err
+}
+
+func (p *packer) writeWithTags() (pack githistory.Pack, tags map[string]string, err error) {
+	if tags, err = p.tags(); err == nil {
+		pack, err = p.write(p.repo, strings.Join(append(slices.Sorted(maps.Values(tags)), p.wanted()), "\n"), "--revs")
+	}
+	return pack, tags, err
 }
 
 // followed returns a revision if the new one descends from it.
@@ -110,31 +137,39 @@ func (p *packer) wanted() string {
 	return strings.Join(append([]string{p.revision}, p.known...), "\n^") + "\n"
 }
 
-// cut ends the history so that its new part fits. It returns the commits at which it ends, and whether any is new.
-func (p *packer) cut(given []string, room int64) (shallow []string, fits bool, err error) {
-	if err := p.endAt(given); err != nil {
-		return nil, false, err
+// newCommits lists those that the workspace lacks, newest first, each with its parents.
+func (p *packer) newCommits(shallow []string) ([]string, error) {
+	if err := p.endAt(shallow); err != nil {
+		return nil, err
 	}
 	listing, err := p.repo.feed(p.wanted(), "rev-list", "--parents", "--date-order", "--stdin")
 	if listing == "" {
-		return nil, false, err
+		return nil, err
 	}
-	commits := strings.Split(listing, "\n")
-	// Each try takes time by its size, so they grow toward the limit.
-	for count := 1; ; count = max(1024, 4*count) {
+	return strings.Split(listing, "\n"), err
+}
+
+// cut ends the history after as many of its new commits as fit. It returns those at which it ends, and whether any fits.
+func (p *packer) cut(commits, given []string, room int64) (shallow []string, fits bool, err error) {
+	// Each try takes time by its size, so they grow toward the limit before they close in on it.
+	for most, tooMany := 0, len(commits)+1; most+1 < tooMany; {
+		count := min(max(1024, 4*most), len(commits))
+		if tooMany <= len(commits) {
+			count = (most + tooMany) / 2
+		}
 		tried := slices.Concat(given, boundary(commits, count))
 		size, err := p.sizeUpTo(tried)
 		if err != nil {
 			return nil, false, err
 		}
-		if size <= room {
-			shallow, fits = slices.Compact(slices.Sorted(slices.Values(tried))), true
-		}
-		if size > room || count >= len(commits) {
-			err := p.endAt(shallow)
-			return shallow, fits && err == nil, err
+		if size > room {
+			tooMany = count
+		} else {
+			most, shallow, fits = count, slices.Compact(slices.Sorted(slices.Values(tried))), true
 		}
 	}
+	err = p.endAt(shallow)
+	return shallow, fits && err == nil, err
 }
 
 // boundary returns those of the first commits that have a parent among the rest. Each is a line of ids, its own first.

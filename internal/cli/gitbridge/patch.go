@@ -29,11 +29,11 @@ func NewLineEndings(ctx context.Context, cluster *client.Client) *LineEndings {
 // Close stops git, if it was needed.
 func (l *LineEndings) Close() { l.attributes.close() }
 
-// Clean turns CRLF into LF on both sides, if an export has done so to the file as it was before.
-func (l *LineEndings) Clean(ctx context.Context, diff *api.FileDiff) error {
+// Clean returns a change with LF for CRLF on both sides, if an export has that for the file as it was before.
+func (l *LineEndings) Clean(ctx context.Context, diff *api.FileDiff) (*api.FileDiff, error) {
 	before := diff.Before
 	if !bytes.Contains(before.GetData(), crlf) || gitMode(before.Entry.Mode) == linkMode {
-		return nil
+		return diff, nil
 	}
 	path, _ := api.UnquotePath(diff.Path) // the gateway quoted it
 	how, err := l.treatmentAt(ctx, path, before.Entry.Version)
@@ -45,15 +45,17 @@ func (l *LineEndings) Clean(ctx context.Context, diff *api.FileDiff) error {
 		}
 	}
 	if errors.Is(err, client.ErrInvalid) { // the history that would tell is no longer kept
-		return nil
+		return diff, nil
 	}
 	if err != nil || len(blob) == len(before.Data) {
-		return err
+		return diff, err
 	}
-	if before.Data = blob; diff.After != nil && gitMode(diff.After.Entry.Mode) != linkMode {
-		diff.After.Data, err = how.clean(diff.After.Data, hadNoCRLF)
+	cleaned := &api.FileDiff{Path: diff.Path, Before: &api.File{Entry: before.Entry, Data: blob}, After: diff.After}
+	if diff.After != nil && gitMode(diff.After.Entry.Mode) != linkMode {
+		blob, err = how.clean(diff.After.Data, hadNoCRLF)
+		cleaned.After = &api.File{Entry: diff.After.Entry, Data: blob}
 	}
-	return err
+	return cleaned, err
 }
 
 func hadNoCRLF() (bool, error) { return false, nil }

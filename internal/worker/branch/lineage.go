@@ -43,6 +43,16 @@ func (e *entry) home() *entry {
 // isTracked reports whether the file at an entry is the workspace's, whatever .gitignore says.
 func (e *entry) isTracked() bool { return e.isHome() || !e.vacated && e.home() != nil }
 
+// isDisplaced reports whether another file of the workspace has a path that a tracked one came by.
+func (e *entry) isDisplaced() bool {
+	for !e.isHome() && e.origin != nil {
+		if e = e.origin; e.taken && e.file != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // supersedes reports whether an entry has the file that an heir came from, or a later version. A link to the heir is neither.
 func (e *entry) supersedes(heir *entry) bool {
 	switch {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
@@ -34,7 +35,7 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 	var matcher *gitignore.Matcher
 	ignored = Ignored{b.leftOut.Files, slices.Clone(b.leftOut.Names)}
 	for _, e := range b.entries {
-		if e.file == nil || e.isTracked() && !e.file.isSpecial() {
+		if e.file == nil || e.isTracked() && !e.isDisplaced() && !e.file.isSpecial() {
 			continue
 		}
 		if b.ctx.Err() != nil {
@@ -66,14 +67,21 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 
 // ignoredName is Matcher.Ignores for a file that is not tracked. Many programs rewrite a file by making it anew. So if
 // the workspace had one in spite of .gitignore, it has the next at the path to which that was moved.
+// A displaced file is a backup, unless it was ignored in the same way before: by its own name, or by as high a folder.
 func ignoredName(matcher *gitignore.Matcher, e *entry) (string, error) {
 	name, err := matcher.Ignores(e.path)
 	if home := e.home(); name != "" && home != nil {
-		if former, err := matcher.Ignores(home.path); former != "" || err != nil {
+		former, err := matcher.Ignores(home.path)
+		if former != "" && (!e.isDisplaced() || height(former, home.path) == height(name, e.path)) || err != nil {
 			return "", err
 		}
 	}
 	return name, err
+}
+
+// height returns how far above a path its ignored name is.
+func height(name, path string) int {
+	return strings.Count(path, "/") - strings.Count(strings.TrimSuffix(name, "/"), "/")
 }
 
 // SetIndexed says which files git's index has besides the committed ones. They are not scratch while it does.

@@ -60,6 +60,8 @@ type Pack struct {
 	Earlier []Import `json:"earlier,omitempty"`
 	Data    File     `json:"data"`
 	Index   File     `json:"index"`
+	// TagsOnly says that it came with no new commit. Its Import only repeats the one before.
+	TagsOnly bool `json:"tags_only,omitempty"`
 }
 
 // A File is a pack or its index. Its name is the one that git gave it, and so follows from its content.
@@ -120,7 +122,9 @@ func (m Manifest) CheckWhole(stored map[string]bool) error {
 // Imports are oldest first.
 func (m Manifest) Imports() (all []Import) {
 	for _, pack := range m.Packs {
-		all = append(append(all, pack.Earlier...), pack.Import)
+		if !pack.TagsOnly {
+			all = append(append(all, pack.Earlier...), pack.Import)
+		}
 	}
 	return all
 }

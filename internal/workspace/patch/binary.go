@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"compress/zlib"
 	"crypto/sha1"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"io"
 	"slices"
 
@@ -19,17 +21,21 @@ const (
 )
 
 // writeBinary writes both sides whole, as `git diff --binary` may. Git checks each against its id.
+// It takes the last ids that are not too long for the repository, so these serve both kinds.
 func writeBinary(out io.Writer, diff *api.FileDiff) {
-	fmt.Fprintf(out, "index %x..%x\nGIT binary patch\n", blobID(diff.Before), blobID(diff.After))
+	for _, sum := range []hash.Hash{sha1.New(), sha256.New()} {
+		fmt.Fprintf(out, "index %x..%x\n", blobID(sum, diff.Before), blobID(sum, diff.After))
+	}
+	fmt.Fprintln(out, "GIT binary patch")
 	writeLiteral(out, diff.After.GetData())
 	writeLiteral(out, diff.Before.GetData())
 }
 
-func blobID(file *api.File) []byte {
+func blobID(sum hash.Hash, file *api.File) []byte {
 	if file == nil {
-		return make([]byte, sha1.Size)
+		return make([]byte, sum.Size())
 	}
-	sum := sha1.New()
+	sum.Reset()
 	fmt.Fprintf(sum, "blob %d\x00", len(file.Data))
 	sum.Write(file.Data)
 	return sum.Sum(nil)
