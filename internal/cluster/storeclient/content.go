@@ -208,6 +208,9 @@ func (s Snapshot) WriteTo(ctx context.Context, path string, file *pb.Entry, w io
 
 // RunBody returns the bytes of an ended run's End.Output or End.KeptChanges, as Receipt gave them. A nil body has none.
 func (c *Client) RunBody(ctx context.Context, tenant, run string, body *pb.Body) ([]byte, error) {
+	if body.GetSnapshot() != "" {
+		return c.explored(ctx, tenant, body)
+	}
 	if body.GetSerial() == 0 {
 		if uint64(len(body.GetInline())) == body.GetSize() {
 			return body.GetInline(), nil

@@ -115,7 +115,10 @@ func (c *Client) Receipt(ctx context.Context, tenant, run string, index uint64) 
 	}
 	request := &pb.ReceiptRequest{Tenant: tenant, Run: run, Index: index}
 	reply, err := ask(ctx, c, storeapi.Receipt, keys.ShardOfName(run, len(r.groups)), request, nil)
-	return reply.GetEnd(), reply.GetIndex(), err
+	if end = reply.GetEnd(); err == nil && end.GetKeptIn() != "" {
+		end, err = c.withKept(ctx, tenant, end, reply.Index)
+	}
+	return end, reply.GetIndex(), err
 }
 
 // Ended returns those of some runs that have a receipt, and an index at which the others had none. It makes one call for each shard.

@@ -25,7 +25,7 @@ func (rm *runManager) amend(r *run, amend *pb.Amend) *pb.Response {
 	next := r.CloneVT()
 	next.TimeoutMs, next.ClosedMove = max(r.TimeoutMs, amend.TimeoutMs), max(r.ClosedMove, amend.ClosedMove)
 	if amend.SnapshotSerial > r.SnapshotSerial {
-		next.Snapshot, next.SnapshotSerial = amend.Snapshot, amend.SnapshotSerial
+		next.Snapshot, next.SnapshotSerial, next.ExploredAt = amend.Snapshot, amend.SnapshotSerial, amend.ExploredAt
 	}
 	horizon := rm.state.marks.Horizon
 	if amend.PinnedVersion != nil {

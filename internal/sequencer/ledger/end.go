@@ -40,7 +40,14 @@ func (rm *runManager) finish(r *run, finish *pb.Finish) *pb.Response {
 func (rm *runManager) killRun(r *run, reason, detail string) *api.Receipt {
 	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}
 	rm.fillReceipt(r, receipt)
-	rm.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: rm.state.head}, effects{})
+	end := &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: rm.state.head}
+	if r.ExploredAt != nil && reason != api.ReasonKill {
+		end.KeptIn, receipt.Fork, receipt.ChangesKept = r.Snapshot, *r.ExploredAt, true
+		receipt.Detail += fmt.Sprintf(" Its agent had finished: land its changes with `branchyard apply %s`.", r.Run)
+	} else if reason == api.ReasonWorkerLost {
+		receipt.Detail += " Nothing that the run did was kept: start it again under a new id."
+	}
+	rm.end(r, end, effects{})
 	return receipt
 }
 

@@ -58,7 +58,7 @@ func (rm *runManager) loseWorker(r *run, what string, withNotice bool) {
 }
 
 func (rm *runManager) killLost(r *run, what string) {
-	rm.killRun(r, api.ReasonWorkerLost, fmt.Sprintf("%s %s. Nothing that the run did was kept: start it again under a new id.", r.Node, what))
+	rm.killRun(r, api.ReasonWorkerLost, fmt.Sprintf("%s %s.", r.Node, what))
 }
 
 func (rm *runManager) awaitLoss(c *call, await *pb.AwaitLoss) {

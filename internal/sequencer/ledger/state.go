@@ -170,6 +170,7 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 		s.publish(r)
 	}
 	s.markChanged(e.changed)
+	s.markChanged(r.appendCommitList(make([]keys.Key, 0, 1)))
 	r.charge(e.storedBytes)
 	if !e.plain || slices.ContainsFunc(e.changed, s.editedFiles.mayHave) {
 		s.applyToEdits(own)

@@ -113,6 +113,7 @@ func (cv *commitValidator) contested(r *run, commit *pb.Commit, p *prepared) []k
 		return nil
 	}
 	cv.scratch = cv.state.appendChunkChanges(append(cv.buffer(), p.changed...), r)
+	cv.scratch = r.appendCommitList(cv.scratch)
 	if commit.Policy != nil {
 		cv.scratch = append(cv.scratch, keys.Policy())
 	}
@@ -120,6 +121,14 @@ func (cv *commitValidator) contested(r *run, commit *pb.Commit, p *prepared) []k
 		return nil
 	}
 	return cv.scratch
+}
+
+// appendCommitList adds the key of the list that a run's commit joins, if it is a tenant's own work.
+func (r *run) appendCommitList(changed []keys.Key) []keys.Key {
+	if r.Operators || r.Bookkeeping {
+		return changed
+	}
+	return append(changed, keys.CommitsOf(r.Tenant))
 }
 
 // appendImplied adds the reads without which mutations would not apply, whether or not the caller listed them.

@@ -130,6 +130,9 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 		err = fmt.Errorf("the peer is at index %d, and no further than this replica", target.index)
 	case peer.index < target.index:
 		err = fmt.Errorf("the peer is at index %d, and the copy is of index %d", peer.index, target.index)
+	case peer.lacks(at):
+		s.divergedAt.Store(at)
+		err = ErrDiverged
 	case peer.collected > target.version:
 		err = ErrOvertaken
 	}

@@ -92,7 +92,11 @@ type Replica struct {
 }
 
 // A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.
-type position struct{ index, version, horizon, oldestLive, collected, stamp, tenure uint64 }
+type position struct {
+	index, version, horizon, oldestLive, collected, stamp, tenure uint64
+
+	terms []*pb.StampedTerm // never changed in place
+}
 
 // sameTenure reports whether the shard has been held ever since an earlier position. Whatever reads or writes its
 // rows in more than one step must ask, since those of a shard that came back are not the ones that it began with.
@@ -103,12 +107,12 @@ func (p *position) sameTenure(earlier *position) bool {
 func (p position) state(shard uint32) *pb.ShardState {
 	return &pb.ShardState{
 		Shard: shard, Index: p.index, Version: p.version, Horizon: p.horizon, OldestLiveSerial: p.oldestLive, Collected: p.collected,
-		Stamp: p.stamp,
+		Stamp: p.stamp, Terms: p.terms,
 	}
 }
 
 func positionOf(s *pb.ShardState) position {
-	return position{index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected, stamp: s.Stamp}
+	return position{index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected, stamp: s.Stamp, terms: s.Terms}
 }
 
 // A shard is what memory holds of one shard. Only the holder of Replica.writing changes its position.

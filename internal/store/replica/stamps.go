@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // ErrDiverged means that the sequencers' log has gone back, and then grown past what a shard had applied of it.
@@ -28,6 +30,36 @@ func (r *Replica) checkFollows(feed *Feed) (err error) {
 		}
 	}
 	return err
+}
+
+// rememberedTerms bounds what every saved position carries.
+const rememberedTerms = 32
+
+// noteTerm follows a change of the index and the stamp to a batch's.
+func (p *position) noteTerm() {
+	var start, last uint64
+	if p.stamp != 0 {
+		start = p.stamp - p.index
+	}
+	if len(p.terms) > 0 {
+		last = p.terms[len(p.terms)-1].Start
+	}
+	if start != last {
+		p.terms = slices.Concat(p.terms[max(0, len(p.terms)+1-rememberedTerms):], []*pb.StampedTerm{{Index: p.index, Start: start}})
+	}
+}
+
+// lacks reports whether the log that led to p is known not to have the last batch of an earlier position.
+func (p *position) lacks(earlier *position) bool {
+	if earlier.stamp == 0 || len(earlier.terms) == 0 {
+		return false
+	}
+	for _, term := range slices.Backward(p.terms) {
+		if term.Index <= earlier.index {
+			return term.Start != earlier.terms[len(earlier.terms)-1].Start
+		}
+	}
+	return false
 }
 
 // HasDiverged reports whether a shard has refused the log, and so will not catch up.

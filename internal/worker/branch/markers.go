@@ -34,3 +34,11 @@ func (b *Branch) SetMarker(key, value string) error {
 		return b.data.add(contextKind, m)
 	})
 }
+
+// ReadCommitsOf makes the branch conflict with any further commit of a tenant. It uses up no quota.
+func (b *Branch) ReadCommitsOf(tenant string) error {
+	return b.do(nil, "list commits", tenant, func() error {
+		defer b.liftQuota()()
+		return b.read(keys.CommitsOf(tenant), "the commits of tenant "+tenant)
+	})
+}

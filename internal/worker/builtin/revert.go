@@ -73,6 +73,9 @@ func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (version
 	if revert.Tenant != j.Tenant.Name && !j.Operator {
 		return nil, fmt.Errorf("%w: only the operator may revert another tenant's commits", branch.ErrForbidden)
 	}
+	if err := j.Branch.ReadCommitsOf(revert.Tenant); err != nil {
+		return nil, err
+	}
 	if head := j.Branch.Version(); revert.Since < head {
 		for end, err := range j.History.Commits(ctx, j.Tenant.Name, revert.Since+1, head) {
 			if err != nil {

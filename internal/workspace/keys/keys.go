@@ -64,6 +64,9 @@ func Policy() Key { return hash(12, "") }
 // Search is the result of a search, which is described by some text. No mutation changes it: see package search.
 func Search(description string) Key { return hash(13, description) }
 
+// CommitsOf is the list of a tenant's commits. Each of them changes it blindly, whatever its mutations.
+func CommitsOf(tenant string) Key { return hash(32, tenant) }
+
 // Run is whether the leader lets a run's attempt go on. Nothing reads it, and only invalidations carry it.
 func Run(serial uint64) Key { return hash(64, "") ^ serial*0x9e3779b97f4a7c15 }
 

@@ -109,7 +109,9 @@ type Body struct {
 	// A body with no serial travels here, unless it has a delta.
 	Inline []byte `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`
 	// A file's bytes as splices against the staged body under its previous version. Package delta has the encoding.
-	Delta         []byte `protobuf:"bytes,6,opt,name=delta,proto3" json:"delta,omitempty"`
+	Delta []byte `protobuf:"bytes,6,opt,name=delta,proto3" json:"delta,omitempty"`
+	// Never stored. The body is that of this snapshot, and stands for the changes in it: see End.kept_in.
+	Snapshot      string `protobuf:"bytes,20,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *Body) GetDelta() []byte {
 		return x.Delta
 	}
 	return nil
+}
+
+func (x *Body) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
 }
 
 // Mutation is one net effect.
@@ -438,7 +447,9 @@ type End struct {
 	// Always set. From the first record that has it, every revert has left a marker.
 	MarksReverts bool `protobuf:"varint,13,opt,name=marks_reverts,json=marksReverts,proto3" json:"marks_reverts,omitempty"`
 	// A commit under the default tenant is known to be that tenant's. Release 0.4 left the operator's own unmarked.
-	DefaultsOwn   bool `protobuf:"varint,20,opt,name=defaults_own,json=defaultsOwn,proto3" json:"defaults_own,omitempty"`
+	DefaultsOwn bool `protobuf:"varint,20,opt,name=defaults_own,json=defaultsOwn,proto3" json:"defaults_own,omitempty"`
+	// The snapshot that has the kept changes of a run which the leader ended. A reader fills in kept_changes from it.
+	KeptIn        string `protobuf:"bytes,21,opt,name=kept_in,json=keptIn,proto3" json:"kept_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +561,13 @@ func (x *End) GetDefaultsOwn() bool {
 	return false
 }
 
+func (x *End) GetKeptIn() string {
+	if x != nil {
+		return x.KeptIn
+	}
+	return ""
+}
+
 // Chunk is part of an import. It stays invisible until its run commits, and for good if it does not.
 // No commit between the chunk and its publication touches any of its paths.
 type Chunk struct {
@@ -626,14 +644,15 @@ var File_branchyard_cluster_commit_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/commit.proto\x12\x12branchyard.cluster\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x17branchyard/v1/run.proto\"\x92\x01\n" +
+	"\x1fbranchyard/cluster/commit.proto\x12\x12branchyard.cluster\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x17branchyard/v1/run.proto\"\xae\x01\n" +
 	"\x04Body\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aordinal\x18\x04 \x01(\rR\aordinal\x12\x16\n" +
 	"\x06inline\x18\x05 \x01(\fR\x06inline\x12\x14\n" +
-	"\x05delta\x18\x06 \x01(\fR\x05delta\"\xd9\x03\n" +
+	"\x05delta\x18\x06 \x01(\fR\x05delta\x12\x1a\n" +
+	"\bsnapshot\x18\x14 \x01(\tR\bsnapshot\"\xd9\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1f.branchyard.cluster.Mutation.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -667,7 +686,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x01(\rR\x06chunks\x12\x1b\n" +
 	"\x06policy\x18\a \x01(\tH\x00R\x06policy\x88\x01\x01\x126\n" +
 	"\bsearches\x18\x14 \x03(\v2\x1a.branchyard.cluster.SearchR\bsearchesB\t\n" +
-	"\a_policy\"\xb2\x03\n" +
+	"\a_policy\"\xcb\x03\n" +
 	"\x03End\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
@@ -681,7 +700,8 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"outputLost\x12\x1c\n" +
 	"\tcollected\x18\f \x01(\bR\tcollected\x12#\n" +
 	"\rmarks_reverts\x18\r \x01(\bR\fmarksReverts\x12!\n" +
-	"\fdefaults_own\x18\x14 \x01(\bR\vdefaultsOwn\"\x87\x01\n" +
+	"\fdefaults_own\x18\x14 \x01(\bR\vdefaultsOwn\x12\x17\n" +
+	"\akept_in\x18\x15 \x01(\tR\x06keptIn\"\x87\x01\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +

@@ -394,6 +394,8 @@ type Accepted struct {
 	LastMove uint32 `protobuf:"varint,135,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	// The run may read this version, which is its snapshot's and older than its fork.
 	PinnedVersion *uint64 `protobuf:"varint,136,opt,name=pinned_version,json=pinnedVersion,proto3,oneof" json:"pinned_version,omitempty"`
+	// Set if the snapshot has a finished agent's changes, which the run is applying: the version that they were made on.
+	ExploredAt    *uint64 `protobuf:"varint,150,opt,name=explored_at,json=exploredAt,proto3,oneof" json:"explored_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,13 @@ func (x *Accepted) GetLastMove() uint32 {
 func (x *Accepted) GetPinnedVersion() uint64 {
 	if x != nil && x.PinnedVersion != nil {
 		return *x.PinnedVersion
+	}
+	return 0
+}
+
+func (x *Accepted) GetExploredAt() uint64 {
+	if x != nil && x.ExploredAt != nil {
+		return *x.ExploredAt
 	}
 	return 0
 }
@@ -1863,7 +1872,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xfe\x05\n" +
+	"\x04kind\"\xb5\x06\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1894,8 +1903,11 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06losses\x18\x85\x01 \x01(\rR\x06losses\x12&\n" +
 	"\x0erestart_unused\x18\x86\x01 \x01(\bR\rrestartUnused\x12\x1c\n" +
 	"\tlast_move\x18\x87\x01 \x01(\rR\blastMove\x12+\n" +
-	"\x0epinned_version\x18\x88\x01 \x01(\x04H\x00R\rpinnedVersion\x88\x01\x01B\x11\n" +
-	"\x0f_pinned_version\"D\n" +
+	"\x0epinned_version\x18\x88\x01 \x01(\x04H\x00R\rpinnedVersion\x88\x01\x01\x12%\n" +
+	"\vexplored_at\x18\x96\x01 \x01(\x04H\x01R\n" +
+	"exploredAt\x88\x01\x01B\x11\n" +
+	"\x0f_pinned_versionB\x0e\n" +
+	"\f_explored_at\"D\n" +
 	"\bOrphaned\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12 \n" +
 	"\vwith_notice\x18\x82\x01 \x01(\bR\n" +

@@ -210,6 +210,10 @@ func (m *Accepted) CloneVT() *Accepted {
 		tmpVal := *rhs
 		r.PinnedVersion = &tmpVal
 	}
+	if rhs := m.ExploredAt; rhs != nil {
+		tmpVal := *rhs
+		r.ExploredAt = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1121,6 +1125,9 @@ func (this *Accepted) EqualVT(that *Accepted) bool {
 		return false
 	}
 	if p, q := this.PinnedVersion, that.PinnedVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.ExploredAt, that.ExploredAt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.Try != that.Try {
@@ -2252,6 +2259,13 @@ func (m *Accepted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.ExploredAt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExploredAt))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.PinnedVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedVersion))
@@ -3955,6 +3969,9 @@ func (m *Accepted) SizeVT() (n int) {
 	}
 	if m.PinnedVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PinnedVersion))
+	}
+	if m.ExploredAt != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExploredAt))
 	}
 	if m.Try != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Try))
@@ -5691,6 +5708,26 @@ func (m *Accepted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PinnedVersion = &v
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExploredAt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExploredAt = &v
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)
@@ -10043,6 +10080,26 @@ func (m *Accepted) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PinnedVersion = &v
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExploredAt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExploredAt = &v
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Try", wireType)

@@ -1672,6 +1672,7 @@ type Amend struct {
 	SnapshotSerial uint64  `protobuf:"varint,3,opt,name=snapshot_serial,json=snapshotSerial,proto3" json:"snapshot_serial,omitempty"`
 	ClosedMove     uint32  `protobuf:"varint,4,opt,name=closed_move,json=closedMove,proto3" json:"closed_move,omitempty"`
 	PinnedVersion  *uint64 `protobuf:"varint,5,opt,name=pinned_version,json=pinnedVersion,proto3,oneof" json:"pinned_version,omitempty"`
+	ExploredAt     *uint64 `protobuf:"varint,20,opt,name=explored_at,json=exploredAt,proto3,oneof" json:"explored_at,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1737,6 +1738,13 @@ func (x *Amend) GetClosedMove() uint32 {
 func (x *Amend) GetPinnedVersion() uint64 {
 	if x != nil && x.PinnedVersion != nil {
 		return *x.PinnedVersion
+	}
+	return 0
+}
+
+func (x *Amend) GetExploredAt() uint64 {
+	if x != nil && x.ExploredAt != nil {
+		return *x.ExploredAt
 	}
 	return 0
 }
@@ -3618,7 +3626,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12#\n" +
 	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x120\n" +
-	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\"\xcb\x01\n" +
+	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\"\x81\x02\n" +
 	"\x05Amend\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x1a\n" +
@@ -3626,8 +3634,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0fsnapshot_serial\x18\x03 \x01(\x04R\x0esnapshotSerial\x12\x1f\n" +
 	"\vclosed_move\x18\x04 \x01(\rR\n" +
 	"closedMove\x12*\n" +
-	"\x0epinned_version\x18\x05 \x01(\x04H\x00R\rpinnedVersion\x88\x01\x01B\x11\n" +
-	"\x0f_pinned_version\"\xe1\x01\n" +
+	"\x0epinned_version\x18\x05 \x01(\x04H\x00R\rpinnedVersion\x88\x01\x01\x12$\n" +
+	"\vexplored_at\x18\x14 \x01(\x04H\x01R\n" +
+	"exploredAt\x88\x01\x01B\x11\n" +
+	"\x0f_pinned_versionB\x0e\n" +
+	"\f_explored_at\"\xe1\x01\n" +
 	"\x04Move\x125\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1a\n" +

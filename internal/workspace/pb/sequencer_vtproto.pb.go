@@ -562,6 +562,10 @@ func (m *Amend) CloneVT() *Amend {
 		tmpVal := *rhs
 		r.PinnedVersion = &tmpVal
 	}
+	if rhs := m.ExploredAt; rhs != nil {
+		tmpVal := *rhs
+		r.ExploredAt = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2229,6 +2233,9 @@ func (this *Amend) EqualVT(that *Amend) bool {
 		return false
 	}
 	if p, q := this.PinnedVersion, that.PinnedVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.ExploredAt, that.ExploredAt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4788,6 +4795,13 @@ func (m *Amend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExploredAt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExploredAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PinnedVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedVersion))
 		i--
@@ -7255,6 +7269,9 @@ func (m *Amend) SizeVT() (n int) {
 	}
 	if m.PinnedVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PinnedVersion))
+	}
+	if m.ExploredAt != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExploredAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11908,6 +11925,26 @@ func (m *Amend) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PinnedVersion = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExploredAt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExploredAt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20007,6 +20044,26 @@ func (m *Amend) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PinnedVersion = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExploredAt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExploredAt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -248,7 +248,7 @@ func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditRow_Kind.Descriptor instead.
 func (AuditRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{38, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // FeedRequest asks a sequencer for committed entries. It waits, for a second at most, until there are some.
@@ -2487,7 +2487,9 @@ type ShardState struct {
 	// The highest horizon that rows may have been collected under.
 	Collected uint64 `protobuf:"varint,6,opt,name=collected,proto3" json:"collected,omitempty"`
 	// As in the last Batch applied.
-	Stamp         uint64 `protobuf:"fixed64,15,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"fixed64,15,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The last few leaders' terms that it has applied, oldest first.
+	Terms         []*StampedTerm `protobuf:"bytes,20,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2571,6 +2573,67 @@ func (x *ShardState) GetStamp() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetTerms() []*StampedTerm {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// StampedTerm says that each batch from an index on, up to the next term's, has its own index plus start as its stamp.
+type StampedTerm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Zero if those batches have no stamps.
+	Start         uint64 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampedTerm) Reset() {
+	*x = StampedTerm{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampedTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampedTerm) ProtoMessage() {}
+
+func (x *StampedTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampedTerm.ProtoReflect.Descriptor instead.
+func (*StampedTerm) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *StampedTerm) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StampedTerm) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // StoreState is written in the same batch as the rows that it accounts for.
 type StoreState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2588,7 +2651,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2663,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2676,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreState) GetFormat() uint32 {
@@ -2669,7 +2732,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2744,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2757,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyRequest) GetShard() uint32 {
@@ -2728,7 +2791,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2803,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2816,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CopyReply) GetState() *ShardState {
@@ -2812,7 +2875,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2887,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2900,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditRequest) GetShard() uint32 {
@@ -2878,7 +2941,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2953,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +2966,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AuditReply) GetRows() []*AuditRow {
@@ -2940,7 +3003,7 @@ type AuditRow struct {
 
 func (x *AuditRow) Reset() {
 	*x = AuditRow{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3015,7 @@ func (x *AuditRow) String() string {
 func (*AuditRow) ProtoMessage() {}
 
 func (x *AuditRow) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3028,7 @@ func (x *AuditRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRow.ProtoReflect.Descriptor instead.
 func (*AuditRow) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AuditRow) GetKind() AuditRow_Kind {
@@ -3027,7 +3090,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3102,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3115,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StateRequest) GetShard() uint32 {
@@ -3073,7 +3136,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3148,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3359,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"StageReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\";\n" +
 	"\x06Pieces\x121\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\"\xce\x01\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\"\x85\x02\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -3305,7 +3368,11 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12,\n" +
 	"\x12oldest_live_serial\x18\x05 \x01(\x04R\x10oldestLiveSerial\x12\x1c\n" +
 	"\tcollected\x18\x06 \x01(\x04R\tcollected\x12\x14\n" +
-	"\x05stamp\x18\x0f \x01(\x06R\x05stamp\"\xe7\x01\n" +
+	"\x05stamp\x18\x0f \x01(\x06R\x05stamp\x125\n" +
+	"\x05terms\x18\x14 \x03(\v2\x1f.branchyard.cluster.StampedTermR\x05terms\"9\n" +
+	"\vStampedTerm\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x06R\x05start\"\xe7\x01\n" +
 	"\n" +
 	"StoreState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
@@ -3372,7 +3439,7 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
@@ -3411,50 +3478,52 @@ var file_branchyard_cluster_store_proto_goTypes = []any{
 	(*StageReply)(nil),           // 34: branchyard.cluster.StageReply
 	(*Pieces)(nil),               // 35: branchyard.cluster.Pieces
 	(*ShardState)(nil),           // 36: branchyard.cluster.ShardState
-	(*StoreState)(nil),           // 37: branchyard.cluster.StoreState
-	(*CopyRequest)(nil),          // 38: branchyard.cluster.CopyRequest
-	(*CopyReply)(nil),            // 39: branchyard.cluster.CopyReply
-	(*AuditRequest)(nil),         // 40: branchyard.cluster.AuditRequest
-	(*AuditReply)(nil),           // 41: branchyard.cluster.AuditReply
-	(*AuditRow)(nil),             // 42: branchyard.cluster.AuditRow
-	(*StateRequest)(nil),         // 43: branchyard.cluster.StateRequest
-	(*VersionsReply_Change)(nil), // 44: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 45: branchyard.cluster.Body
-	(*Search)(nil),               // 46: branchyard.cluster.Search
-	(*End)(nil),                  // 47: branchyard.cluster.End
-	(*Edit)(nil),                 // 48: branchyard.cluster.Edit
+	(*StampedTerm)(nil),          // 37: branchyard.cluster.StampedTerm
+	(*StoreState)(nil),           // 38: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 39: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 40: branchyard.cluster.CopyReply
+	(*AuditRequest)(nil),         // 41: branchyard.cluster.AuditRequest
+	(*AuditReply)(nil),           // 42: branchyard.cluster.AuditReply
+	(*AuditRow)(nil),             // 43: branchyard.cluster.AuditRow
+	(*StateRequest)(nil),         // 44: branchyard.cluster.StateRequest
+	(*VersionsReply_Change)(nil), // 45: branchyard.cluster.VersionsReply.Change
+	(*Body)(nil),                 // 46: branchyard.cluster.Body
+	(*Search)(nil),               // 47: branchyard.cluster.Search
+	(*End)(nil),                  // 48: branchyard.cluster.End
+	(*Edit)(nil),                 // 49: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
 	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	45, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	46, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
 	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
 	10, // 5: branchyard.cluster.LookupReply.changes:type_name -> branchyard.cluster.PathChanges
 	0,  // 6: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
 	7,  // 7: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
 	10, // 8: branchyard.cluster.ListReply.changes:type_name -> branchyard.cluster.PathChanges
-	46, // 9: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
+	47, // 9: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
 	7,  // 10: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
-	45, // 11: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	44, // 12: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	47, // 13: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	47, // 14: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	46, // 11: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	45, // 12: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	48, // 13: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	48, // 14: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
 	32, // 15: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
 	32, // 16: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	36, // 17: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	36, // 18: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	32, // 19: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	42, // 20: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
-	3,  // 21: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
-	7,  // 22: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
-	7,  // 23: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	48, // 24: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	37, // 17: branchyard.cluster.ShardState.terms:type_name -> branchyard.cluster.StampedTerm
+	36, // 18: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	36, // 19: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	32, // 20: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	43, // 21: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	3,  // 22: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
+	7,  // 23: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
+	7,  // 24: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	49, // 25: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
@@ -3471,7 +3540,7 @@ func file_branchyard_cluster_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
