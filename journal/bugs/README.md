@@ -661,3 +661,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A replaced folder's ignored backup landed](replaced-folders-backup-lands.md) | mount | fixed |
 | [`--depends` protected nothing through a link, or as `dir/**.tsx`](depends-through-a-link.md) | other | fixed |
 | [A tenant's revert misses a commit](revert-all-of-misses-a-commit.md) | operator | fixed |
+| [A squashed review of a queued run fails](squashed-review-of-a-queued-run-fails.md) | operator | fixed |

@@ -148,9 +148,13 @@ func (s *stream) writeUpTo(base *export, version uint64, squash bool) error {
 		s.stale = base.inherited
 		return s.writeHistory(first, version, nil)
 	}
-	last, err := s.commit(version)
-	if err != nil || last == nil {
-		return cmp.Or(err, fmt.Errorf("version %d is older than the history that the cluster keeps", version))
+	// The log hides some commits, such as the queue's. They change no file that the caller may read.
+	listing, err := s.Log(s.ctx, "", &version, 1)
+	if err == nil && len(listing) == 0 {
+		listing, err = s.standIn(version)
 	}
-	return s.writeSquashed(first, last)
+	if err != nil || len(listing) == 0 || listing[0].Version <= first {
+		return err
+	}
+	return s.writeSquashed(first, listing[0])
 }
