@@ -140,7 +140,8 @@ func Summarize(stale []Stale, size int) string {
 	return whole.String() + heading + brief.String()
 }
 
-func (s Stale) whole() string {
+// Heading returns a line that names the change, with its version and run if they are known.
+func (s Stale) Heading() string {
 	text := "# " + QuoteName(s.Path) + " was changed"
 	if s.Version > 0 {
 		text += fmt.Sprint(" at version ", s.Version)
@@ -148,7 +149,11 @@ func (s Stale) whole() string {
 	if s.Run != "" {
 		text += " by run " + QuoteName(s.Run)
 	}
-	text += "\n" + s.Diff
+	return text + "\n"
+}
+
+func (s Stale) whole() string {
+	text := s.Heading() + s.Diff
 	switch {
 	case s.Dropped && s.OwnDiff == "":
 		text += "# Your change to " + QuoteName(s.Path) + " was dropped. Make it again if it is still needed.\n"

@@ -3356,9 +3356,11 @@ type ReplayRequest struct {
 	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Send first what git must know before it stores a version's other files: changes to the context keys that
 	// start with "git-import/" or "git-submodule/", and to files named ".gitattributes".
-	ForGit        bool `protobuf:"varint,3,opt,name=for_git,json=forGit,proto3" json:"for_git,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForGit bool `protobuf:"varint,3,opt,name=for_git,json=forGit,proto3" json:"for_git,omitempty"`
+	// The caller understands notes that hide paths behind hashes. Without this, such a note is an error.
+	ReadsVeiledNotes bool `protobuf:"varint,4,opt,name=reads_veiled_notes,json=readsVeiledNotes,proto3" json:"reads_veiled_notes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplayRequest) Reset() {
@@ -3408,6 +3410,13 @@ func (x *ReplayRequest) GetLast() uint64 {
 func (x *ReplayRequest) GetForGit() bool {
 	if x != nil {
 		return x.ForGit
+	}
+	return false
+}
+
+func (x *ReplayRequest) GetReadsVeiledNotes() bool {
+	if x != nil {
+		return x.ReadsVeiledNotes
 	}
 	return false
 }
@@ -5617,11 +5626,12 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\x12+\n" +
 	"\x05value\x18\x05 \x01(\v2\x15.branchyard.v1.ChangeR\x05value\x12\x12\n" +
 	"\x04part\x18\x06 \x01(\fR\x04part\x12\x1b\n" +
-	"\tfork_gone\x18\a \x01(\bR\bforkGone\"R\n" +
+	"\tfork_gone\x18\a \x01(\bR\bforkGone\"\x80\x01\n" +
 	"\rReplayRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x17\n" +
-	"\afor_git\x18\x03 \x01(\bR\x06forGit\"B\n" +
+	"\afor_git\x18\x03 \x01(\bR\x06forGit\x12,\n" +
+	"\x12reads_veiled_notes\x18\x04 \x01(\bR\x10readsVeiledNotes\"B\n" +
 	"\vReplayBatch\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.branchyard.v1.FileChangeR\achanges\"\xd0\x03\n" +
 	"\n" +

@@ -1133,6 +1133,7 @@ func (m *ReplayRequest) CloneVT() *ReplayRequest {
 	r.After = m.After
 	r.Last = m.Last
 	r.ForGit = m.ForGit
+	r.ReadsVeiledNotes = m.ReadsVeiledNotes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3415,6 +3416,9 @@ func (this *ReplayRequest) EqualVT(that *ReplayRequest) bool {
 		return false
 	}
 	if this.ForGit != that.ForGit {
+		return false
+	}
+	if this.ReadsVeiledNotes != that.ReadsVeiledNotes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7385,6 +7389,16 @@ func (m *ReplayRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsVeiledNotes {
+		i--
+		if m.ReadsVeiledNotes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ForGit {
 		i--
 		if m.ForGit {
@@ -10334,6 +10348,9 @@ func (m *ReplayRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Last))
 	}
 	if m.ForGit {
+		n += 2
+	}
+	if m.ReadsVeiledNotes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -18521,6 +18538,26 @@ func (m *ReplayRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForGit = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsVeiledNotes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsVeiledNotes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30615,6 +30652,26 @@ func (m *ReplayRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ForGit = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsVeiledNotes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsVeiledNotes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

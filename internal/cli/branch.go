@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 )
@@ -152,7 +153,7 @@ func reportConflict(c Call, id string, conflict *api.BranchConflict) error {
 		advice = "That cannot be repaired, so it is a fresh branch now. Do all of the work again. It lost:"
 	}
 	for _, stale := range conflict.Stale {
-		fmt.Fprintf(c.OutOrStdout(), "# %s was changed at version %d by run %s\n%s", Inert(stale.Path), stale.Version, Inert(stale.Run), stale.Diff)
+		fmt.Fprint(c.OutOrStdout(), agent.Stale{Path: stale.Path, Version: stale.Version, Run: stale.Run}.Heading(), stale.Diff)
 		if stale.Dropped {
 			fmt.Fprintf(c.OutOrStdout(), "# Your change to %s was dropped.\n%s", Inert(stale.Path), stale.OwnDiff)
 		}

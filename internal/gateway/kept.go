@@ -45,7 +45,7 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 		return g.stores.RunBody(ctx, who.tenant, end.Receipt.Id, end.KeptChanges)
 	})
 	var kept pb.Kept
-	if err := cmp.Or(err, kept.UnmarshalVT(data)); err != nil {
+	if err := cmp.Or(err, kept.UnmarshalVT(pb.KeptMessage(data))); err != nil {
 		return err
 	}
 	defer g.pin(who, kept.Fork, 0)()

@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -49,7 +50,7 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 	group.Go(func() error {
 		defer close(steps)
 		history := func(ctx context.Context) iter.Seq2[*pb.End, error] { return v.History(ctx, request.After+1, false) }
-		return patientlyEach(ctx, history, func(end *pb.End) error { return g.startSteps(ctx, v.caller, end, request.ForGit, steps) })
+		return patientlyEach(ctx, history, func(end *pb.End) error { return g.startSteps(ctx, v.caller, end, request, steps) })
 	})
 	group.Go(func() error {
 		out := &replay{stream: stream}
@@ -63,8 +64,11 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 	return group.Wait()
 }
 
-func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, forGit bool, steps chan<- *step) error {
-	left, err := g.changedFiles(ctx, who, end, forGit)
+func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, request *api.ReplayRequest, steps chan<- *step) error {
+	left, err := g.changedFiles(ctx, who, end, request.ForGit)
+	if !request.ReadsVeiledNotes && slices.ContainsFunc(left, func(f changedFile) bool { return access.VeilsPaths(f.note.GetValue()) }) {
+		return invalid("version %d was imported by a later release, and this program would export it wrongly: upgrade it", end.Commit.Version)
+	}
 	seesChange := slices.ContainsFunc(left, func(f changedFile) bool { return f.note == nil || who.rules.SeesContextChange(f.path) })
 	for err == nil && len(left) > 0 {
 		count := min(len(left), stepFiles)

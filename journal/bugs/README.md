@@ -662,3 +662,19 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`--depends` protected nothing through a link, or as `dir/**.tsx`](depends-through-a-link.md) | other | fixed |
 | [A tenant's revert misses a commit](revert-all-of-misses-a-commit.md) | operator | fixed |
 | [A squashed review of a queued run fails](squashed-review-of-a-queued-run-fails.md) | operator | fixed |
+| [A conflict gave no diff of a context key](repair-gets-no-diff-of-a-context-key.md) | repairs | fixed |
+| [A dropped removal deleted a rival's file](dropped-removal-deletes-a-rivals-file.md) | repairs | fixed |
+| [A look hid a second change](look-hides-a-second-change.md) | repairs | fixed |
+| [A refresh kept a write that rested on a stale read](refresh-keeps-a-write-over-a-rivals.md) | repairs | fixed |
+| [A refresh left out what a conflict had merged](refresh-omits-what-a-conflict-merged.md) | repairs | fixed |
+| [A refresh said that a standing receive was dropped](refresh-says-a-standing-receive-was-dropped.md) | repairs | fixed |
+| [A repair kept a write to a stale file](repair-keeps-a-write-to-a-stale-file.md) | repairs | fixed |
+| [A restored snapshot deleted a rival's file](restored-snapshot-deletes-a-rivals-file.md) | repairs | fixed |
+| [A run from a snapshot was not told of a merged change](snapshot-hides-a-merged-change.md) | repairs | fixed |
+| [Waiting for a message threw work away](wait-for-a-message-throws-work-away.md) | repairs | fixed |
+| [`--auto-apply` named no ignored files](auto-apply-omits-ignored-paths.md) | repairs | fixed |
+| [`apply --repair` blamed version 0](apply-repair-blames-version-0.md) | repairs | fixed |
+| [`apply` dropped an entry that was set to its own value](apply-drops-an-entry-set-to-its-value.md) | repairs | fixed |
+| [A backup during the upgrade made a snapshot undo a commit](mixed-backup-makes-a-snapshot-undo-a-rival.md) | upgrade | fixed |
+| [A gateway of 0.4 showed half of some kept changes](old-gateway-shows-half-of-kept-changes.md) | upgrade | fixed |
+| [A mirror of 0.4 exported an LFS file's content](old-mirror-exports-lfs-content.md) | upgrade | fixed |

@@ -48,7 +48,7 @@ func (a *retentionAudit) take(end *pb.End) {
 		encoded = a.staged[[2]uint64{body.Serial, uint64(body.Ordinal)}]
 	}
 	kept := &pb.Kept{}
-	if end.Receipt.Reason == api.ReasonSnapshot || kept.UnmarshalVT(encoded) != nil || kept.Format == 0 {
+	if end.Receipt.Reason == api.ReasonSnapshot || kept.UnmarshalVT(pb.KeptMessage(encoded)) != nil || kept.Format == 0 {
 		kept.Fork = end.Receipt.Fork
 	}
 	a.kept = append(a.kept, keptChanges{end.Receipt.Id, kept.Fork, end.Head})

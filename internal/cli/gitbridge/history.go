@@ -21,7 +21,8 @@ func (s *stream) writeHistory(after, last uint64, progress func(version, last ui
 	if err := s.recallUnnoted(after); err != nil {
 		return err
 	}
-	return s.ReplayWith(s.ctx, &api.ReplayRequest{After: after, Last: last, ForGit: true}, func(change *api.FileChange) error {
+	request := &api.ReplayRequest{After: after, Last: last, ForGit: true, ReadsVeiledNotes: true}
+	return s.ReplayWith(s.ctx, request, func(change *api.FileChange) error {
 		if err := s.apply(change); err != nil || change.Commit == nil {
 			return err
 		}

@@ -60,6 +60,8 @@ type Options struct {
 	WriteTimes *filetime.Issuer
 	// Resumes says that the branch will be loaded from a saved one, which may be older than the leader remembers.
 	Resumes bool
+	// Open says that nobody could make the branch's changes again from the start.
+	Open bool
 	// DryRun says that the branch will not be submitted.
 	DryRun bool
 	// RunsChecks says that the checks of merge rules will be run. Otherwise files under those rules do not merge.
@@ -123,8 +125,9 @@ type Branch struct {
 	times  times
 
 	debts
-	looks     uint64 // see Looks
-	refreshes bool   // the agent has asked for one
+	looks      uint64 // see Looks
+	beganStale bool   // from a snapshot, as any new attempt would
+	refreshes  bool   // the agent has asked for one
 }
 
 var _ agent.Calls = (*Branch)(nil)

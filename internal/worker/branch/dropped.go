@@ -109,7 +109,7 @@ func (b *Branch) Inherit() error {
 		if err != nil {
 			return err
 		}
-		written := writtenNames(effects.Mutations)
+		written := b.redoneNames(effects.Mutations)
 		for _, item := range b.forgotten {
 			if d := b.dropped[item.Path]; d != nil && item.Dropped && !written[d.Name] {
 				b.owed[d.Name] = true
@@ -149,9 +149,10 @@ func (b *Branch) showsDropped() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(b.dropped)), (*pb.Dropped).GetShown)
 }
 
-// dropShown drops what Inherit put back, with whatever has been done to it since.
+// dropShown drops what Inherit put back, with whatever has been done to it since, and the writes that dropBlind names.
 func (b *Branch) dropShown() error {
-	if !b.showsDropped() {
+	blind := b.hasUntold() && !b.asMade
+	if !b.showsDropped() && !blind {
 		return nil
 	}
 	return b.rebaseInPlace(func(r *rebase) error {
@@ -163,8 +164,13 @@ func (b *Branch) dropShown() error {
 				} else if err := r.dropValues(r.owe(d.Name, 1), anyChange); err != nil {
 					return err
 				}
-			} else if e := b.entryAt(d.Name); !e.dir {
-				r.dependents = append(r.dependents, dependent{e, 1})
+			} else {
+				r.dependents = append(r.dependents, dependent{b.entryAt(d.Name), 1})
+			}
+		}
+		if blind {
+			if err := r.dropBlind(); err != nil {
+				return err
 			}
 		}
 		err := r.dropDependents()
@@ -173,6 +179,21 @@ func (b *Branch) dropShown() error {
 		}
 		return err
 	})
+}
+
+// dropBlind drops the writes to files and context keys whose change nobody has been told of. They rest on the stale read.
+func (r *rebase) dropBlind() error {
+	for _, item := range r.owedChanges() {
+		if e := r.paths[item.Path]; e != nil && r.written[item.Path] {
+			r.dependents = append(r.dependents, dependent{e, 1 + item.Version})
+		}
+		if d := r.byName[item.Path]; d != nil {
+			if err := r.dropValues(d, func(m *pb.Mutation) bool { return kindOf(m) == contextKind }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func anyChange(*pb.Mutation) bool { return true }
@@ -213,6 +234,17 @@ func writtenNames(mutations []*pb.Mutation) map[string]bool {
 	for _, m := range mutations {
 		if m.Op != pb.Mutation_RECEIVE {
 			names[nameOf(m)] = true
+		}
+	}
+	return names
+}
+
+// redoneNames is writtenNames, with each mailbox that is received from again after only receives were dropped.
+func (b *Branch) redoneNames(mutations []*pb.Mutation) map[string]bool {
+	names := writtenNames(mutations)
+	for _, m := range mutations {
+		if d := b.dropped[nameOf(m)]; d != nil && len(writtenNames(d.Changes)) == 0 {
+			names[d.Name] = true
 		}
 	}
 	return names

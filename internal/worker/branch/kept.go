@@ -23,7 +23,8 @@ func (b *Branch) Keep(afford func(bytes int64) error) (kept *pb.Kept, ignored Ig
 	}
 	written := writtenNames(effects.Mutations)
 	kept = &pb.Kept{Fork: effects.Fork, OwnMailboxes: effects.OwnMailboxes, Renames: b.renamesAmong(written)}
-	kept.Dropped = b.copyDropped(func(name string) bool { return !written[name] || b.isOwed(name) })
+	redone := b.redoneNames(effects.Mutations)
+	kept.Dropped = b.copyDropped(func(name string) bool { return !redone[name] || b.isOwed(name) })
 	if err := affordDropped(kept.Dropped, effects.LoggedBytes+effects.FileBytes, afford); err != nil {
 		return nil, ignored, err
 	}

@@ -44,7 +44,7 @@ func (b *Branch) resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) 
 	if err := b.beginCall(func() string { return "snapshot" }); err != nil {
 		return nil, err
 	}
-	b.guard.pinned = false
+	b.guard.pinned, b.beganStale = false, false
 	if err := b.mayInherit(saved); err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (b *Branch) resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) 
 		return nil, err
 	}
 	b.discard()
-	b.guard.pinned, b.options.MaxReads = true, quota
+	b.guard.pinned, b.beganStale, b.options.MaxReads = true, true, quota
 	return conflict.Stale, b.load(saved, besideScratch)
 }
 
@@ -164,6 +164,9 @@ func (b *Branch) load(saved *pb.SavedBranch, besideScratch bool) error {
 		if err := b.loadSearch(s); err != nil {
 			return err
 		}
+	}
+	for _, item := range LoadStale(saved.Unreported...) {
+		b.noteUnreported(item)
 	}
 	b.loadDebts(saved)
 	return nil

@@ -264,6 +264,9 @@ func (b *Branch) reachMessage(judge Judge, mailbox string) (bool, error) {
 		return false, errRefreshFirst
 	case len(stale) > 0 && b.options.DryRun:
 		return false, nil // it never starts again, so it sees no later message
+	case len(stale) > 0 && (b.options.Open || b.beganStale):
+		b.guard.pinned = true
+		return false, errRefreshFirst
 	case len(stale) > 0:
 		// No version has both that message and what the agent has seen.
 		return false, b.fail(&Conflict{stale})

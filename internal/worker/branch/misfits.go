@@ -15,7 +15,7 @@ import (
 func (b *Branch) OweMisfits(kept *pb.Kept, stale, leftOut []string) ([]agent.Stale, error) {
 	return call(b, nil, "compare", ".", func() ([]agent.Stale, error) {
 		defer b.liftQuota()()
-		b.debts = debts{owed: setOf(stale), since: kept.AgentsFork(), untold: true}
+		b.debts = debts{owed: setOf(stale), since: kept.AgentsFork(), untold: true, asMade: true}
 		b.adoptDropped(kept.Dropped)
 		changes, isLeftOut := make(map[string]*pb.Mutation, len(kept.Mutations)), setOf(leftOut)
 		for _, m := range kept.Mutations {
@@ -62,6 +62,9 @@ func (m *misfits) describe(item *agent.Stale, change *pb.Mutation) error {
 func (m *misfits) describeDropped(item *agent.Stale, d *pb.Dropped) error {
 	b := m.theirs.Branch
 	if item.Dropped = true; d.Before == nil {
+		if err := m.dateValue(item); err != nil {
+			return err
+		}
 		r := rebase{Branch: b, before: b.snapshot, own: m.ours}
 		for _, change := range d.Changes {
 			diff, err := r.ownValueDiff(d.Name, change)
@@ -155,6 +158,18 @@ func (m *misfits) obstacle(e *entry, before origin) (diff string, version uint64
 	return diff + names, 0, err // a directory does not show when it last changed
 }
 
+// dateValue finds the version at which a context key was last put.
+func (m *misfits) dateValue(item *agent.Stale) error {
+	b := m.theirs.Branch
+	key, isContext := strings.CutPrefix(item.Path, contextKind)
+	if !isContext {
+		return nil
+	}
+	found, err := b.snapshot.Value(b.ctx, pb.Space_CONTEXT, key)
+	item.Version = found.GetVersion()
+	return b.stored(err)
+}
+
 func (m *misfits) describeValue(item *agent.Stale, change *pb.Mutation) error {
 	b, key := m.theirs.Branch, strings.TrimPrefix(item.Path, contextKind)
 	if item.Dropped {
@@ -167,6 +182,9 @@ func (m *misfits) describeValue(item *agent.Stale, change *pb.Mutation) error {
 	before, err := text(m.fork)
 	if err != nil {
 		return b.fail(err)
+	}
+	if err := m.dateValue(item); err != nil {
+		return err
 	}
 	now, err := text(b.snapshot)
 	item.Diff = m.theirs.texts(item.Path, before, now)

@@ -25,6 +25,8 @@ type debts struct {
 	since uint64
 	// While the debts are untold, no read pays for one.
 	untold bool
+	// asMade says that the untold debts are an apply's, whose writes to them fit.
+	asMade bool
 	// standIn says that they were told to another program than the one whose writes were dropped.
 	standIn bool
 }
@@ -36,6 +38,8 @@ type debt struct {
 	search *recordedSearch
 	// A silent debt is about nothing that the agent was shown, or that changed.
 	silent bool
+	// reported is what a repair found at the path.
+	reported *pb.Entry
 	// Each reread records a read at the branch's version, and returns a diff from what the agent saw.
 	rereads []func(*differ) (string, error)
 }
@@ -45,6 +49,22 @@ func (b *Branch) owes(item *debt) bool {
 		return slices.Contains(b.owedSearches, item.search) && !b.seenGone(item.search.Path)
 	}
 	return b.isOwed(item.Path)
+}
+
+// dropPaid forgets the debts that have been paid, unless they are still wanted. A look that was given no content pays
+// only for the change that was reported, so a later one is still to be told.
+func (b *Branch) dropPaid(wanted func(*debt) bool) {
+	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool {
+		if d.silent || b.owes(d) || wanted(d) {
+			return false
+		}
+		e := b.paths[d.Path]
+		if d.reported == nil || e.base == nil || e.contentRead || e.base.Kind == d.reported.Kind && e.base.Version == d.reported.Version {
+			return true
+		}
+		d.Stale = agent.Stale{Path: d.Path, Version: e.base.Version}
+		return false
+	})
 }
 
 // What lay in a directory cannot be read once that is gone, so seeing that it is gone pays for it.
@@ -115,7 +135,7 @@ func (b *Branch) Unheard() bool {
 }
 
 // Untold returns the report of the debts that no program has been told of, and leaves the branch as a repair would:
-// without the increments and sends that a refresh keeps.
+// with no change to any name that it reports.
 func (b *Branch) Untold() (stale []agent.Stale, err error) {
 	err = b.changeDebts(b.hasUntold, func() error {
 		if err := b.dropShown(); err != nil {
@@ -149,7 +169,7 @@ func (b *Branch) Told() {
 			}
 		}
 		err := b.dropShown()
-		b.untold = false
+		b.untold, b.asMade = false, false
 		return b.stored(err)
 	})
 }

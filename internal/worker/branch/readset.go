@@ -1,6 +1,9 @@
 package branch
 
-import "github.com/branchyard/branchyard/internal/workspace/keys"
+import (
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
 
 // readSet is what a branch has been served. The reads of a path are marked on its entry, and only counted here.
 type readSet struct {
@@ -12,6 +15,9 @@ type readSet struct {
 	pinned     *Settings // set once the policy has been read
 	// excused holds the files whose reads a rule excused before the branch last moved past them.
 	excused map[string]bool
+	// unreported has the changes to those that no refresh has reported. unreportedBytes is the size of their diffs.
+	unreported      map[string]agent.Stale
+	unreportedBytes int
 	// listed has the prefixes of context keys that were listed. One is false while it is yet to be listed again.
 	listed map[string]bool
 }

@@ -39,8 +39,10 @@ type rebase struct {
 
 	dependents []dependent
 	byName     map[string]*debt
-	own        differ // makes the diffs of dropped writes
-	hidden     bool   // something is stale that the tenant may not see
+	own        differ              // makes the diffs of dropped writes
+	merged     differ              // and those of excused changes
+	values     map[string]keys.Key // a stale key of each name that is no path
+	hidden     bool                // something is stale that the tenant may not see
 }
 
 // A change is what other runs did at a path that the branch knows.
@@ -172,7 +174,7 @@ func (r *rebase) moveFiles() error {
 }
 
 func (r *rebase) openDebts() {
-	r.own, r.byName = differ{Branch: r.Branch}, map[string]*debt{}
+	r.own, r.merged, r.byName = differ{Branch: r.Branch}, differ{Branch: r.Branch}, map[string]*debt{}
 	if r.owed == nil {
 		r.owed = map[string]bool{}
 	}
@@ -259,6 +261,7 @@ func (r *rebase) moveEntry(e *entry) error {
 		return nil
 	}
 	r.debtOf(e.path).onRefresh(r.rereadPath(e, &old, c))
+	r.debtOf(e.path).reported = c.after.stored
 	return r.handBack(r.owe(e.path, c.at), &old, r.seen)
 }
 
@@ -299,12 +302,23 @@ func (r *rebase) carry(e, old *entry, c *change) (merged bool, err error) {
 		r.owe(e.path, c.at).onRefresh(func(diffs *differ) (string, error) {
 			return diffs.paths(c.before, c.after)
 		})
-	case r.excused == nil:
-		r.excused = map[string]bool{e.path: true}
 	default:
-		r.excused[e.path] = true
+		return true, r.excuse(e.path, c)
 	}
 	return true, nil
+}
+
+// excuse notes a merged change to a file that the agent read, and that it is not told of now.
+func (r *rebase) excuse(path string, c *change) error {
+	if r.excused == nil {
+		r.excused = map[string]bool{}
+	}
+	if r.excused[path] = true; r.times.IsCheckout() { // a check never refreshes
+		return nil
+	}
+	diff, err := r.merged.paths(c.before, c.after)
+	r.noteUnreported(agent.Stale{Path: path, Version: c.at - 1, Diff: diff})
+	return err
 }
 
 // appendsOnly reports whether all that the branch did to a file is to add its own bytes at the end.

@@ -35,6 +35,7 @@ func (r *rebase) moveValues() error {
 		}
 		return r.changedAt[key] != 0
 	})
+	r.values = map[string]keys.Key{}
 	for _, key := range stale {
 		name := r.otherNames[key]
 		delete(r.otherNames, key)
@@ -44,6 +45,7 @@ func (r *rebase) moveValues() error {
 		}
 		d := r.owe(name, r.changedAt[key])
 		d.onRefresh(r.rereadValue(key, name))
+		r.values[name] = key
 		if err := r.dropValues(d, func(m *pb.Mutation) bool { return r.dropsValue(key, m) }); err != nil {
 			return err
 		}

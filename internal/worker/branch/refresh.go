@@ -59,7 +59,7 @@ func (b *Branch) advance(judge Judge) (current bool, err error) {
 		return false, err
 	}
 	b.guard.StopEarly, b.refreshes = false, true
-	if b.guard.pinned || len(b.forgotten) > 0 {
+	if b.guard.pinned || len(b.forgotten)+len(b.unreported) > 0 {
 		return false, nil
 	}
 	defer b.judgedBy(judge)()
@@ -89,6 +89,9 @@ func (b *Branch) refresh(judge Judge, mayDrop bool, begin func() error) (stale [
 			var found []agent.Stale
 			found, err = b.refreshOnce(mayDrop || b.guard.Token)
 			stale = append(stale, found...)
+		}
+		if err == nil {
+			stale = b.withUnreported(stale)
 		}
 	})
 	if err = cmp.Or(refusal, err); err != nil {
@@ -127,10 +130,8 @@ func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 			return nil, &Conflict{r.changed}
 		}
 	}
-	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool {
-		missing := d.Dropped && (b.standIn || !r.written[d.Path]) // no look hands a dropped write back
-		return !d.silent && !b.owes(d) && !missing
-	})
+	redone := b.redoneNames(effects.Mutations)
+	b.dropPaid(func(d *debt) bool { return d.Dropped && (b.standIn || !redone[d.Path]) }) // no look hands a dropped write back
 	if err := r.move(); err != nil {
 		return nil, b.fail(err) // it is half way
 	}

@@ -105,6 +105,8 @@ func (r *rebase) describe() (stale []agent.Stale, err error) {
 		item := d.Stale
 		if change := r.files[d.Path]; change != nil && d.search == nil {
 			item.Diff, err = diffs.files(d.Path, change.before.file(), change.after.file())
+		} else if key, isValue := r.values[d.Path]; isValue {
+			item.Diff, err = r.valueDiff(key, d.Path)(&diffs)
 		}
 		if err != nil {
 			return nil, err

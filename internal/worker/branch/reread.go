@@ -103,9 +103,18 @@ func (b *Branch) listingText(dir string, listing []*pb.Entry) []byte {
 }
 
 func (r *rebase) rereadValue(key keys.Key, name string) reread {
+	b, diff := r.Branch, r.valueDiff(key, name)
+	return func(diffs *differ) (string, error) {
+		b.record(key, name)
+		return diff(diffs)
+	}
+}
+
+// valueDiff is rereadValue, but records no read.
+func (r *rebase) valueDiff(key keys.Key, name string) reread {
 	b, before, text := r.Branch, r.before, r.valueText(key, name)
 	return func(diffs *differ) (string, error) {
-		if b.record(key, name); text == nil {
+		if text == nil {
 			return "", nil
 		}
 		old, err := text(before)

@@ -46,6 +46,7 @@ func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedB
 		Listed:  slices.Sorted(maps.Keys(b.listed)),
 		Owed:    slices.DeleteFunc(slices.Sorted(maps.Keys(b.owed)), func(name string) bool { return !b.isOwed(name) }),
 		Dropped: slices.Sorted(maps.Keys(b.dropped)), DroppedWrites: dropped, StaleSince: b.since,
+		Unreported: SaveStale(b.unreportedChanges()...),
 	}
 	b.saveTimes(saved)
 	for _, e := range b.entries {
@@ -85,7 +86,7 @@ func (b *Branch) countedReads() uint32 {
 // recordDebts makes the reads and the diffs that a refresh would, and leaves them owed. The debts are then plain data.
 func (b *Branch) recordDebts() error {
 	defer b.liftQuota()()
-	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool { return !d.silent && !b.owes(d) && !d.Dropped })
+	b.dropPaid(func(d *debt) bool { return d.Dropped })
 	unpaid := b.debts
 	_, err := b.payDebts()
 	b.debts = unpaid

@@ -2,8 +2,10 @@ package branch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
@@ -58,9 +60,49 @@ func (b *Branch) TransplantEdit(path string, before Blob, change *pb.Edit) error
 		if err != nil {
 			return err
 		}
+		if err := b.holdEntriesSet(path, old, change); err != nil {
+			return err
+		}
 		after := Bytes(before.mode, edited.Bytes())
 		return b.transplant(path, &before.file, &after.file, false)
 	})
+}
+
+// holdEntriesSet depends on the entries that an edit sets to the values that they had, which its bytes do not show.
+// The error is ErrDiverged if another run has changed one.
+func (b *Branch) holdEntriesSet(path string, old []byte, change *pb.Edit) error {
+	var names []string
+	for _, s := range change.Splices {
+		if !s.AtEnd && bytes.Equal(old[s.Offset:][:s.Remove], s.Insert) {
+			names = append(names, s.Writes...)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	defer b.liftQuota()()
+	e, err := b.findTyped(path, excusable)
+	if err != nil || !e.isFile() {
+		return cmp.Or(err, ErrDiverged)
+	}
+	now, errRead := b.readAll(b.fileOf(e))
+	match, err := b.match(path)
+	if err := cmp.Or(errRead, err); err != nil {
+		return err
+	}
+	var theirs *pb.Edit
+	if err := b.parse(merge.CostOf(match.Rule, old, now), func() { theirs, err = merge.Diff(match.Rule, 0, old, now) }); err != nil {
+		return err
+	}
+	isSet := setOf(names)
+	changesOne := func(s *pb.Splice) bool {
+		return slices.ContainsFunc(s.Writes, func(name string) bool { return isSet[name] })
+	}
+	if err != nil || slices.ContainsFunc(theirs.Splices, changesOne) {
+		return ErrDiverged
+	}
+	b.dependOn(e, names)
+	return nil
 }
 
 // Replace puts a Blob in place of whatever file is at a path, as a change that never merges.

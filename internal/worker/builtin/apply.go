@@ -69,7 +69,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 // ApplyOwn is Apply for the encoded changes of the run itself, which can commit only once.
 func (j *Job) ApplyOwn(ctx context.Context, encoded []byte, depends []string) error {
 	kept := &pb.Kept{}
-	if err := kept.UnmarshalVT(encoded); err != nil {
+	if err := kept.UnmarshalVT(pb.KeptMessage(encoded)); err != nil {
 		return err
 	}
 	return j.redoUnlessChanged(ctx, kept, depends)
@@ -172,7 +172,7 @@ func (j *Job) kept(ctx context.Context, end *pb.End) (*pb.Kept, error) {
 		return nil, err
 	}
 	kept := &pb.Kept{}
-	if err := kept.UnmarshalVT(encoded); err != nil || kept.Format != KeptFormat(kept) {
+	if err := kept.UnmarshalVT(pb.KeptMessage(encoded)); err != nil || kept.Format != KeptFormat(kept) {
 		return nil, fmt.Errorf("the changes of run %q are in a format that this worker cannot read", run)
 	}
 	return kept, j.Pin(min(kept.Fork, end.Receipt.Fork)) // the next attempt reads both again

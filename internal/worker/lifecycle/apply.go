@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -32,6 +33,15 @@ func (r *Run) applying() *api.Apply {
 	return r.spec.Apply
 }
 
+// allIgnored adds what the first part left out to what a branch did.
+func (r *Run) allIgnored(ignored branch.Ignored) branch.Ignored {
+	if e := r.explored.Load(); e != nil {
+		ignored.Files += e.work.ignored.Files
+		ignored.Names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(ignored.Names, e.work.ignored.Names))))
+	}
+	return ignored
+}
+
 // mayAutoApply refuses a run before its agent has been paid for. The agent is the tenant's, even if the operator
 // started it.
 func (r *Run) mayAutoApply() error {
@@ -58,7 +68,10 @@ func (s *session) keepForApply() error {
 // storeExplored lets a restart of the run begin with the second part.
 func (s *session) storeExplored() error {
 	saved := s.describeRun()
-	saved.Format, saved.Move = newerFormat, &pb.SavedMove{Explored: s.work.encoded}
+	saved.Format, saved.Move = newerFormat, &pb.SavedMove{Explored: s.work.encoded, Ignored: uint32(s.work.ignored.Files)}
+	for _, name := range s.work.ignored.Names {
+		saved.Move.IgnoredPaths = append(saved.Move.IgnoredPaths, []byte(name))
+	}
 	saved.Branch, saved.Stale = &pb.SavedBranch{Version: s.effects.Fork}, nil
 	if s.origin.current == "" { // the restart's request has it all
 		saved.Sandbox = nil
@@ -73,10 +86,14 @@ func (s *session) storeExplored() error {
 // resumeExplored goes on from what storeExplored stored.
 func (s *session) resumeExplored(saved *pb.SavedRun) error {
 	kept := &pb.Kept{}
-	if err := cmp.Or(kept.UnmarshalVTUnsafe(saved.Move.Explored), s.pin(saved.Branch.Version)); err != nil {
+	if err := cmp.Or(kept.UnmarshalVTUnsafe(pb.KeptMessage(saved.Move.Explored)), s.pin(saved.Branch.Version)); err != nil {
 		return err
 	}
-	w, err := s.encodeWork(kept, branch.Ignored{})
+	ignored := branch.Ignored{Files: int(saved.Move.Ignored)}
+	for _, name := range saved.Move.IgnoredPaths {
+		ignored.Names = append(ignored.Names, string(name))
+	}
+	w, err := s.encodeWork(kept, ignored)
 	if err == nil {
 		err = s.host.Memory.For(s.spec.Tenant).Take(int64(len(w.encoded)))
 	}

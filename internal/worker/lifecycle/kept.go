@@ -64,7 +64,7 @@ func (s *session) copyWork() (*work, error) {
 	} else if len(agents.Owed())+len(s.deliveries.again().Stale) > 0 {
 		kept.ReadAt = new(agents.StaleSince())
 	}
-	w, err := s.encodeWork(kept, ignored)
+	w, err := s.encodeWork(kept, s.allIgnored(ignored))
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (r *Run) encodeWork(kept *pb.Kept, ignored branch.Ignored) (w *work, err er
 		w.fork, w.dropped = min(w.fork, cmp.Or(dropped.Fork, w.fork)), append(w.dropped, dropped.Name)
 	}
 	kept.Format, kept.Family = builtin.KeptFormat(kept), r.family.String()
-	w.encoded, err = kept.MarshalVT()
+	w.encoded, err = pb.EncodeKept(kept)
 	return w, err
 }
 

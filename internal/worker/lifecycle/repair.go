@@ -173,7 +173,7 @@ func (s *session) repairWithCommand(stale []agent.Stale) error {
 		if paths.Len()+len(path) < staleVariableSize {
 			fmt.Fprintln(&paths, path)
 		}
-		fmt.Fprintf(&report, "# %s was changed at version %d by run %s\n%s", path, item.Version, item.Run, item.Diff)
+		report.WriteString(item.Heading() + item.Diff)
 	}
 	env := append([]string{staleVariable + "=" + strings.TrimSuffix(paths.String(), "\n")}, s.sandboxSpec().Env...)
 	s.repairedByCommand = !slices.Equal(s.spec.RepairCommand, s.spec.Command)

@@ -157,7 +157,7 @@ func (s *session) fetchSnapshot(id string) (*pb.SavedRun, error) {
 		return nil, err
 	}
 	saved := &pb.SavedRun{}
-	if err := saved.UnmarshalVT(encoded); err != nil || saved.Format != savedFormat && saved.Format != newerFormat {
+	if err := saved.UnmarshalVT(pb.KeptMessage(encoded)); err != nil || saved.Format != savedFormat && saved.Format != newerFormat {
 		return nil, cannotStart("Snapshot %q is in a format that this worker cannot read.", id)
 	}
 	s.screenRepository(saved)

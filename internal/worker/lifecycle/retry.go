@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -164,12 +165,18 @@ func (r *Run) winnerOf(version uint64, known map[uint64]string) (string, error) 
 // diverged is the ending of an apply or a revert that no longer fits. Another attempt would fare no better.
 func (s *session) diverged(d *builtin.Diverged, remark string) error {
 	names := d.Names[:min(len(d.Names), namedConflicts)]
-	found, err := s.host.Stores.At(s.spec.Tenant, s.branch.Version()).Lookup(s.ctx, names, false)
+	at := s.host.Stores.At(s.spec.Tenant, s.branch.Version())
+	found, err := at.Lookup(s.ctx, names, false)
 	if err != nil {
 		return err
 	}
 	stale, byKey := make([]*pb.Stale, len(names)), map[keys.Key]string{}
 	for i, name := range names {
+		if key, isContext := strings.CutPrefix(name, "context:"); isContext && found[i].Kind == pb.Entry_MISSING {
+			if found[i], err = at.Value(s.ctx, pb.Space_CONTEXT, key); err != nil {
+				return err
+			}
+		}
 		stale[i], byKey[keys.File(name)] = &pb.Stale{Key: keys.File(name), Version: found[i].Version}, name
 	}
 	conflicts, err := s.nameConflicts(stale, byKey)

@@ -107,7 +107,7 @@ func (r *Run) play() error {
 	}
 	options.Guard, options.Counted = s.guard(), r.counted
 	options.AwaitMemory = s.awaitMemory
-	options.Resumes = r.nextSnapshot() != ""
+	options.Resumes, options.Open = r.nextSnapshot() != "", r.spec.Open
 	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
 	defer s.branch.Close()
 	defer s.start.scratch.close()

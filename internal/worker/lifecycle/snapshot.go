@@ -166,7 +166,7 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 		return "", 0, fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 	}
 	s.dropGitWithSecret(saved)
-	encoded, err := saved.MarshalVT()
+	encoded, err := pb.EncodeKept(saved)
 	if err != nil {
 		return "", 0, err
 	}

@@ -66,7 +66,8 @@ func (s *session) submit(staged func()) error {
 	if s.agentCPU != nil {
 		receipt.CpuUs += uint64(s.agentCPU().Microseconds())
 	}
-	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
+	ignored := s.allIgnored(effects.Ignored)
+	receipt.Ignored, receipt.IgnoredPaths = uint32(ignored.Files), s.shown(ignored.Names)
 	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
 	if submit.OwnMailboxes = effects.OwnMailboxes; !s.unbound() {

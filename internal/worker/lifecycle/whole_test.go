@@ -136,7 +136,7 @@ func (s *story) backUp() {
 			s.t.Fatal(err)
 		}
 	}
-	must(saved.UnmarshalVT(body.Inline))
+	must(saved.UnmarshalVT(pb.KeptMessage(body.Inline)))
 	b := s.workspace.Branch(branch.Options{Resumes: true})
 	stale, err := b.Resume(saved.Branch, false, s.workspace)
 	if must(err); len(stale) > 0 {
@@ -144,7 +144,7 @@ func (s *story) backUp() {
 	}
 	saved.Branch, err = b.Save(nil, func(int64) error { return nil })
 	must(err)
-	body.Inline, err = saved.MarshalVT()
+	body.Inline, err = pb.EncodeKept(saved)
 	must(err)
 }
 

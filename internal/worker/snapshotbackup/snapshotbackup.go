@@ -80,7 +80,7 @@ func (w *world) export(ctx context.Context, id string, visit func(*api.SnapshotP
 		return err
 	}
 	saved := &pb.SavedRun{}
-	if err := saved.UnmarshalVT(encoded); err != nil || saved.Move != nil {
+	if err := saved.UnmarshalVT(pb.KeptMessage(encoded)); err != nil || saved.Move != nil {
 		return err
 	}
 	part := &api.SnapshotPart{Id: id, Tenant: end.Receipt.Tenant}
@@ -90,7 +90,7 @@ func (w *world) export(ctx context.Context, id string, visit func(*api.SnapshotP
 	case err != nil:
 		return err
 	default:
-		part.Data, _ = saved.MarshalVT() // it has no field that can fail
+		part.Data, _ = pb.EncodeKept(saved) // it has no field that can fail
 	}
 	return visit(part)
 }
@@ -125,7 +125,7 @@ func (w *world) advance(ctx context.Context, name string, saved *pb.SavedRun) er
 // Bind returns what to store for a snapshot that Export gave, in a cluster that has the backup's workspace at a version.
 func (Converter) Bind(ctx context.Context, at storeclient.Snapshot, encoded []byte) ([]byte, error) {
 	saved := &pb.SavedRun{}
-	if err := saved.UnmarshalVTUnsafe(encoded); err != nil || saved.Branch == nil {
+	if err := saved.UnmarshalVTUnsafe(pb.KeptMessage(encoded)); err != nil || saved.Branch == nil {
 		return nil, fmt.Errorf("%w: it cannot be read", os.ErrInvalid)
 	}
 	saved.Branch.Version, saved.Branch.Origin = at.Version, at.Version
@@ -136,7 +136,7 @@ func (Converter) Bind(ctx context.Context, at storeclient.Snapshot, encoded []by
 			return nil, err
 		}
 	}
-	return saved.MarshalVT()
+	return pb.EncodeKept(saved)
 }
 
 // forgetVersions takes the old cluster's versions out of what a snapshot owes. Here they are other commits', or yet to come.
@@ -145,7 +145,7 @@ func forgetVersions(saved *pb.SavedRun) {
 	for _, dropped := range saved.Branch.DroppedWrites {
 		dropped.Fork = 0
 	}
-	reports := slices.Concat(saved.Stale, saved.Undelivered)
+	reports := slices.Concat(saved.Stale, saved.Undelivered, saved.Branch.Unreported)
 	for _, debt := range saved.Branch.Debts {
 		reports = append(reports, cmp.Or(debt.Stale, &pb.SavedStale{}))
 	}

@@ -1,6 +1,9 @@
 package access
 
-import "strings"
+import (
+	"bytes"
+	"strings"
+)
 
 // The context keys in which imports from git note what files cannot hold. Each ends with the path that it is about.
 // A tenant that may write only part of the prefix keeps its notes under private/TENANT/, and nobody else relies on
@@ -53,3 +56,6 @@ func (r Rules) SeesContextChange(key string) bool {
 	path, isNote := GitNotePath(key)
 	return r.CanUseContext(key) && (!isNote || r.CanRead(path))
 }
+
+// VeilsPaths reports whether an import's note has hashes where release 0.4 expects paths.
+func VeilsPaths(note []byte) bool { return bytes.Contains(note, []byte(`"local":["/`)) }

@@ -328,8 +328,10 @@ type SavedBranch struct {
 	StaleSince    uint64     `protobuf:"varint,31,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
 	Listed        []string   `protobuf:"bytes,32,rep,name=listed,proto3" json:"listed,omitempty"`
 	// The times of the branch's own writes begin here. It is zero if there are none, and from release 0.4.
-	OwnTimesNs    int64           `protobuf:"varint,40,opt,name=own_times_ns,json=ownTimesNs,proto3" json:"own_times_ns,omitempty"`
-	Arrivals      []*SavedArrival `protobuf:"bytes,41,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	OwnTimesNs int64           `protobuf:"varint,40,opt,name=own_times_ns,json=ownTimesNs,proto3" json:"own_times_ns,omitempty"`
+	Arrivals   []*SavedArrival `protobuf:"bytes,41,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// Merged changes to what it read, which the next refresh reports.
+	Unreported    []*SavedStale `protobuf:"bytes,60,rep,name=unreported,proto3" json:"unreported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +502,13 @@ func (x *SavedBranch) GetOwnTimesNs() int64 {
 func (x *SavedBranch) GetArrivals() []*SavedArrival {
 	if x != nil {
 		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *SavedBranch) GetUnreported() []*SavedStale {
+	if x != nil {
+		return x.Unreported
 	}
 	return nil
 }
@@ -1123,6 +1132,9 @@ type SavedMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Kept of a run that applies its own changes, which has no branch. The other fields are an open branch's.
 	Explored []byte `protobuf:"bytes,30,opt,name=explored,proto3" json:"explored,omitempty"`
+	// What its agent left out, as in a receipt.
+	Ignored      uint32   `protobuf:"varint,60,opt,name=ignored,proto3" json:"ignored,omitempty"`
+	IgnoredPaths [][]byte `protobuf:"bytes,61,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
 	// The two parts of the run's output.
 	Start         *Output     `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End           *Output     `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
@@ -1170,6 +1182,20 @@ func (*SavedMove) Descriptor() ([]byte, []int) {
 func (x *SavedMove) GetExplored() []byte {
 	if x != nil {
 		return x.Explored
+	}
+	return nil
+}
+
+func (x *SavedMove) GetIgnored() uint32 {
+	if x != nil {
+		return x.Ignored
+	}
+	return 0
+}
+
+func (x *SavedMove) GetIgnoredPaths() [][]byte {
+	if x != nil {
+		return x.IgnoredPaths
 	}
 	return nil
 }
@@ -1589,7 +1615,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12#\n" +
 	"\rimported_tree\x18\x04 \x01(\fR\fimportedTree\x12\x12\n" +
 	"\x04dirs\x18\x05 \x03(\tR\x04dirs\x12\x12\n" +
-	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\x8a\x06\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xca\x06\n" +
 	"\vSavedBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.branchyard.cluster.SavedEntryR\aentries\x12\x1f\n" +
@@ -1615,7 +1641,10 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x06listed\x18  \x03(\tR\x06listed\x12 \n" +
 	"\fown_times_ns\x18( \x01(\x03R\n" +
 	"ownTimesNs\x12<\n" +
-	"\barrivals\x18) \x03(\v2 .branchyard.cluster.SavedArrivalR\barrivals\"\x80\x01\n" +
+	"\barrivals\x18) \x03(\v2 .branchyard.cluster.SavedArrivalR\barrivals\x12>\n" +
+	"\n" +
+	"unreported\x18< \x03(\v2\x1e.branchyard.cluster.SavedStaleR\n" +
+	"unreported\"\x80\x01\n" +
 	"\fSavedArrival\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x04R\x04seen\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
@@ -1681,9 +1710,11 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x12\n" +
 	"\x04diff\x18\x04 \x01(\tR\x04diff\x12\x18\n" +
 	"\adropped\x18\x05 \x01(\bR\adropped\x12\x19\n" +
-	"\bown_diff\x18\x06 \x01(\tR\aownDiff\"\xcf\x02\n" +
+	"\bown_diff\x18\x06 \x01(\tR\aownDiff\"\x8e\x03\n" +
 	"\tSavedMove\x12\x1a\n" +
-	"\bexplored\x18\x1e \x01(\fR\bexplored\x120\n" +
+	"\bexplored\x18\x1e \x01(\fR\bexplored\x12\x18\n" +
+	"\aignored\x18< \x01(\rR\aignored\x12#\n" +
+	"\rignored_paths\x18= \x03(\fR\fignoredPaths\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.branchyard.cluster.OutputR\x05start\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.branchyard.cluster.OutputR\x03end\x12%\n" +
 	"\x0eoutput_dropped\x18\x03 \x01(\bR\routputDropped\x12\x1d\n" +
@@ -1768,24 +1799,25 @@ var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	7,  // 10: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
 	17, // 11: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
 	3,  // 12: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
-	18, // 13: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	18, // 14: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	5,  // 15: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	19, // 16: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	12, // 17: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	8,  // 18: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	20, // 19: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	20, // 20: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	10, // 21: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	14, // 22: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	21, // 23: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	13, // 24: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	22, // 25: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 13: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
+	18, // 14: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	18, // 15: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	5,  // 16: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	19, // 17: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	12, // 18: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	8,  // 19: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	20, // 20: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	20, // 21: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	10, // 22: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	14, // 23: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	21, // 24: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	13, // 25: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	22, // 26: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }
