@@ -21,6 +21,9 @@ func (g *gateway) watchPeers(ctx context.Context) {
 	var silences map[uint64]uint32
 	for sleep.For(ctx, time.Second) {
 		next := map[uint64]uint32{}
+		if g.contact.soon().Err() != nil {
+			silences = nil // it is cut off itself, and on its return must not blame others for that
+		}
 		for _, n := range g.link.Config().Nodes {
 			if n.Lost || n.Name == g.node.Name || n.Role != identity.Worker && n.Role != identity.Gateway {
 				continue
