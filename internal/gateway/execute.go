@@ -70,7 +70,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		return nil, err
 	}
 	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
-	operator := who.operator && !spec.Open && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
+	operator := who.operator && !spec.Open && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && spec.Tenant == ""
 	owned := pb.Execute{Spec: &api.RunSpec{Tenant: tenant.Name, Apply: spec.Apply}, Operator: operator}
 	quotas := g.quotas.of(owned.Owner())
 	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant),

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -23,8 +24,8 @@ type pin struct {
 	end     time.Time // it counts once there are no readers
 }
 
-// pin keeps a version until release is called, and for linger after that. It ignores one that is gone already.
-func (g *gateway) pin(who *caller, version uint64, linger time.Duration) (release func()) {
+// pin keeps a version until the result is called, and for linger after that. It ignores one that is gone already.
+func (g *gateway) pin(who *caller, version uint64, linger time.Duration) func() {
 	g.pins.mutex.Lock()
 	defer g.pins.mutex.Unlock()
 	p := g.pins.held[version]
@@ -39,11 +40,32 @@ func (g *gateway) pin(who *caller, version uint64, linger time.Duration) (releas
 		}
 	}
 	p.readers++
-	return func() {
+	release := sync.OnceFunc(func() {
 		g.pins.mutex.Lock()
 		defer g.pins.mutex.Unlock()
 		if p.readers--; time.Now().Add(linger).After(p.end) {
 			p.end = time.Now().Add(linger)
+		}
+	})
+	if who.operator {
+		return release
+	}
+	held, stop := context.WithCancel(g.lifetime)
+	go g.releaseOnRevocation(held, who.token, release)
+	return func() { stop(); release() }
+}
+
+// releaseOnRevocation ends a tenant's pin with its token, since its call may stay open.
+func (g *gateway) releaseOnRevocation(held context.Context, token string, release func()) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-held.Done():
+			return
+		case <-tick:
+			if _, revoked := g.identify(token, nil); revoked != nil {
+				release()
+				return
+			}
 		}
 	}
 }

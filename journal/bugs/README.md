@@ -678,3 +678,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A backup during the upgrade made a snapshot undo a commit](mixed-backup-makes-a-snapshot-undo-a-rival.md) | upgrade | fixed |
 | [A gateway of 0.4 showed half of some kept changes](old-gateway-shows-half-of-kept-changes.md) | upgrade | fixed |
 | [A mirror of 0.4 exported an LFS file's content](old-mirror-exports-lfs-content.md) | upgrade | fixed |
+| [A joined worker cannot restart once its token is revoked (open)](joined-worker-cannot-restart-after-revoke.md) | keys | open |
+| [A restored snapshot kept half of its work](restored-snapshot-keeps-half-under-a-new-ignore.md) | repairs | fixed |
+| [A revoked tenant held back `retain`](revoked-tenant-holds-back-retain.md) | retain | fixed |
+| [A revert in a tenant's name skipped its limits](revert-as-a-tenant-skips-its-limits.md) | tenants | fixed |
+| [A new worker's work fails on an old one (open)](apply-fails-on-an-old-worker.md) | upgrade | open |
+| [`git diff` makes records that 0.4 refuses (open)](git-diff-breaks-old-nodes.md) | upgrade | open |

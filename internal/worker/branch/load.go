@@ -3,6 +3,7 @@ package branch
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -316,6 +317,14 @@ func (b *Branch) oweStaleReads() error {
 	r := rebase{Branch: b, refreshing: true, deferred: true}
 	if err := r.survey(effects); err != nil {
 		return b.fail(err)
+	}
+	isIgnoreFile := func(path string) bool { return baseName(path) == ".gitignore" }
+	if slices.ContainsFunc(slices.Collect(maps.Keys(r.files)), isIgnoreFile) { // no agent has heard of the new rules
+		for _, m := range effects.Mutations {
+			if m.Op == pb.Mutation_PUT_FILE {
+				b.paths[m.Key].tracked = true
+			}
+		}
 	}
 	if r.policyChanged() { // no rule that the branch counted on holds any more
 		r.spared = nil
