@@ -75,7 +75,7 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		if request.LostOn == "" {
 			stored, whole := g.askSchedulers(ctx, tenant, wanted)
 			atWorkers, silence := g.askQueues(ctx, listPatience, &pb.Queued{Tenant: tenant, Limit: wanted})
-			list.Queued, list.QueuedOmitted = append(atWorkers, stored.Runs...), !whole || silence != nil
+			list.Queued, list.QueuedOmitted = slices.Concat(atWorkers, stored.Runs), !whole || silence != nil
 		}
 		if inspected, err = g.inspect(ctx, who.tenant, &pb.Inspect{Runs: wanted, Tenant: tenant}); err != nil {
 			return nil, err
