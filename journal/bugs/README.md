@@ -684,3 +684,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A revert in a tenant's name skipped its limits](revert-as-a-tenant-skips-its-limits.md) | tenants | fixed |
 | [A new worker's work fails on an old one (open)](apply-fails-on-an-old-worker.md) | upgrade | open |
 | [`git diff` makes records that 0.4 refuses (open)](git-diff-breaks-old-nodes.md) | upgrade | open |
+| [A check failed for stopping its own git](check-fails-for-stopping-git.md) | checks | fixed |
+| [A mode hid a file from a check](chmod-hides-a-file-from-the-check.md) | checks | fixed |
+| [`git grep` ignored its settings](git-grep-ignores-its-settings.md) | checks | fixed |
+| [Git hid new files at a submodule's path](submodule-path-hides-new-files.md) | git-answers | fixed |
+| [`--skip-worktree` protected nothing](skip-worktree-protects-nothing.md) | git-answers | fixed |

@@ -295,13 +295,13 @@ func (b *Branch) info(e *entry) (agent.Info, error) {
 	case e.file != nil && e.changed:
 		return b.fileInfo(e.file), nil
 	case e.isFile():
-		return storedInfo(e.base, b.committedTime(e)), nil
+		return b.storedInfo(e.base, b.committedTime(e)), nil
 	}
 	return agent.Info{}, syscall.ENOENT
 }
 
-func storedInfo(file *pb.Entry, mtimeNs int64) agent.Info {
-	return agent.Info{Mode: file.Mode, Size: int64(file.Size), MtimeNs: mtimeNs}
+func (b *Branch) storedInfo(file *pb.Entry, mtimeNs int64) agent.Info {
+	return agent.Info{Mode: b.checkedOut(file.Mode), Size: int64(file.Size), MtimeNs: mtimeNs}
 }
 
 // readNames records a read of a directory's names, and gives its entry the listing.

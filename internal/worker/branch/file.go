@@ -27,6 +27,7 @@ type file struct {
 	revision uint64
 
 	mode      uint32
+	ownMode   bool  // a program has set that on this branch
 	writtenNs int64 // its place in the order of files; zero until the branch changes or moves it
 	ownTime   bool  // that is the time of a write, and not one that a committed file was shown with
 	mtimeNs   int64 // a date that a program has given it since; zero if there is none
@@ -62,7 +63,19 @@ func (f *file) size() int64 {
 func (f *file) isLink() bool { return f.mode&agent.ModeType == agent.ModeLink }
 
 func (b *Branch) fileInfo(f *file) agent.Info {
-	return agent.Info{Mode: f.mode, Size: f.size(), MtimeNs: b.timeOf(f)}
+	info := agent.Info{Mode: f.mode, Size: f.size(), MtimeNs: b.timeOf(f)}
+	if !f.ownMode {
+		info.Mode = b.checkedOut(f.mode)
+	}
+	return info
+}
+
+// checkedOut returns the mode that a file is shown with. A check may read and write each, as in a checkout of git's.
+func (b *Branch) checkedOut(mode uint32) uint32 {
+	if b.checking {
+		return mode | 0o600
+	}
+	return mode
 }
 
 // touch records that the branch changed a file's content.

@@ -170,7 +170,7 @@ func (f FS) setAttribute(verb, path string, change func(*file)) error {
 func (f FS) Chmod(path string, permissions uint32) error {
 	return f.setAttribute("chmod", path, func(found *file) {
 		if !found.isLink() {
-			found.mode = found.mode&agent.ModeType | permissions&0o777
+			found.mode, found.ownMode = found.mode&agent.ModeType|permissions&0o777, true
 		}
 	})
 }

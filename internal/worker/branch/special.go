@@ -45,7 +45,7 @@ func (f FS) Copy(from, to string) (agent.Info, error) {
 			return nil, errSpecialOverFile
 		}
 		source.entry.contentRead = true
-		copied := &file{mode: source.mode}
+		copied := &file{mode: source.mode, ownMode: source.ownMode}
 		if source.draft == nil {
 			copied.origin = source.origin
 		}

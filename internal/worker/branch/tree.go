@@ -240,7 +240,7 @@ func (b *Branch) moveAll(sources, targets []*entry) {
 
 // create puts an empty file or link where nothing is.
 func (b *Branch) create(place *entry, mode uint32) *file {
-	return b.set(place, &file{mode: mode}, false).file
+	return b.set(place, &file{mode: mode, ownMode: true}, false).file
 }
 
 const defaultMode = agent.ModeFile | 0o644

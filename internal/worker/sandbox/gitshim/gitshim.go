@@ -19,7 +19,6 @@ import (
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 )
 
 const (
@@ -103,8 +102,7 @@ func run(args []string) error {
 	case otherWorkTree:
 		c.traits = traits{history: c.history, onlyNamed: c.onlyNamed, revisions: true, ownIndex: true, refusal: c.refusal, asks: c.asks}
 	case workspace:
-		code, answered := searchshim.Git(c.dir, c.options, append([]string{c.name}, c.args...))
-		if answered {
+		if code, answered := c.search(); answered {
 			os.Exit(code)
 		}
 		if c.name == "grep" && hasOption(c.args, "--no-index") {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -75,9 +76,12 @@ func (c *command) reportFailure(err error) error {
 	return err
 }
 
+// dismissals are the signals by which a caller says that it wants no more answers.
+var dismissals = []syscall.Signal{syscall.SIGPIPE, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP}
+
 func isFatal(exit *exec.ExitError) bool {
 	status := exit.Sys().(syscall.WaitStatus)
-	return exit.ExitCode() == exitFatal || exit.ExitCode() == exitUsage || status.Signaled() && status.Signal() != syscall.SIGPIPE
+	return exit.ExitCode() == exitFatal || exit.ExitCode() == exitUsage || status.Signaled() && !slices.Contains(dismissals, status.Signal())
 }
 
 // monitor is git's fsmonitor hook, of version 2. It names the files that may have changed since it gave a token.
