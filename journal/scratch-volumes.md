@@ -20,7 +20,6 @@ FUSE is the one way to give such a worker both. A second file system to maintain
 
 ## Making it cheap
 
-- A sandbox now gets its volume [at the first use](scratch-automount.md). The costs below were measured when each had one from the start.
 - The worker writes the file system itself: about ten blocks, in 0.3 ms. It needs no `mkfs.ext4`, and a test has `e2fsck` judge the result.
   The first version kept the size exact by reserving blocks for root. The kernel took that, and `e2fsck` did not.
 - A volume passes from a sandbox that ends to the next that is made, so only a worker's peak pays for new ones.
@@ -63,5 +62,5 @@ Writing the two folders into the image, in place of `mkdir`, then took 5 to 20% 
 ## When a run is killed for space
 
 - One tenant's runs may fill two thirds of the disk's room with scratch files. Past that, the largest is killed.
-- If they use up four fifths of the room in other ways, the one that wrote the most is killed.
+- If they use up four fifths of the room in `/cache`, the one that [holds the most](bugs/innocent-run-killed-for-space.md) is killed.
 - After `/cache` is trimmed, live runs keep the old one. Such a run is killed if that passes both four times the limit and 16 GiB, or passes the limit on a disk with under 2 GiB free.

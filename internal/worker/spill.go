@@ -1,9 +1,14 @@
 package worker
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -40,12 +45,17 @@ func (s *spills) open(tenant string) (branch.Spill, error) {
 		return nil, err
 	}
 	held, _ := s.held.LoadOrStore(tenant, new(atomic.Int64))
-	return &spill{File: file, spills: s, held: held.(*atomic.Int64)}, nil
+	var key [32]byte
+	rand.Read(key[:])
+	block, _ := aes.NewCipher(key[:]) // the size is valid
+	return &spill{file: file, key: block, spills: s, held: held.(*atomic.Int64)}, nil
 }
 
-// A spill is one branch's file, which that branch's lock guards.
+// A spill is one branch's file, which that branch's lock guards. It may get a secret, as in the $HOME of a branch that
+// moves, and its blocks stay on the disk. So it is encrypted, with a key that is only in memory.
 type spill struct {
-	*os.File
+	file    *os.File
+	key     cipher.Block
 	spills  *spills
 	held    *atomic.Int64
 	counted int64
@@ -67,7 +77,7 @@ func (s *spill) Reserve(size int64) error {
 		return fmt.Errorf("this tenant's runs hold %d MiB of it, and %d MiB are left for others: %w", (held-more)>>20, free>>20, syscall.ENOSPC)
 	}
 	// Where a file system cannot set room aside, the free space that was just measured has to do.
-	err = syscall.Fallocate(int(s.Fd()), 0, s.counted, more)
+	err = syscall.Fallocate(int(s.file.Fd()), 0, s.counted, more)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		s.held.Add(-more)
 		return err
@@ -76,15 +86,44 @@ func (s *spill) Reserve(size int64) error {
 	return nil
 }
 
-func (s *spill) WriteAt(p []byte, offset int64) (int, error) {
+var spillBuffers = sync.Pool{New: func() any { return new(spillBuffer) }}
+
+type spillBuffer [128 << 10]byte
+
+func (s *spill) WriteAt(p []byte, offset int64) (written int, _ error) {
 	if err := s.Reserve(offset + int64(len(p))); err != nil {
 		return 0, err
 	}
-	return s.File.WriteAt(p, offset)
+	buffer := spillBuffers.Get().(*spillBuffer)
+	defer spillBuffers.Put(buffer)
+	for part := range slices.Chunk(p, len(buffer)) {
+		at := offset + int64(written)
+		s.crypt(buffer[:], part, at)
+		count, err := s.file.WriteAt(buffer[:len(part)], at)
+		if written += count; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (s *spill) ReadAt(p []byte, offset int64) (int, error) {
+	count, err := s.file.ReadAt(p, offset)
+	s.crypt(p, p[:count], offset)
+	return count, err
+}
+
+// crypt encrypts or decrypts the bytes at an offset.
+func (s *spill) crypt(to, from []byte, offset int64) {
+	var counter, skipped [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
+	stream := cipher.NewCTR(s.key, counter[:])
+	stream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
+	stream.XORKeyStream(to, from)
 }
 
 func (s *spill) Close() error {
 	s.held.Add(-s.counted)
 	s.counted = 0
-	return s.File.Close()
+	return s.file.Close()
 }

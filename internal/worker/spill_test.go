@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"syscall"
 	"testing"
 
@@ -48,5 +50,26 @@ func TestOneTenantsBranchesLeaveRoomOnTheDisk(t *testing.T) {
 	again, steps := fill("greedy", 90)
 	if again.Close(); steps != 60 {
 		t.Errorf("once its branches were closed, it got %d MiB", steps)
+	}
+}
+
+func TestASpillReadsBackWhatItsDiskDoesNotShow(t *testing.T) {
+	file, err := (&spills{dir: t.TempDir(), fs: &smallDisk{free: 1 << 30}}).open("red")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	const secret, cut = "sample-password", 1001
+	text := bytes.Repeat([]byte(secret), 20_000)
+	_, firstErr := file.WriteAt(text[:cut], 0)
+	_, restErr := file.WriteAt(text[cut:], cut)
+	got := make([]byte, len(text)-7)
+	_, readErr := file.ReadAt(got, 7)
+	stored, err := io.ReadAll(file.(*spill).file)
+	if err = errors.Join(firstErr, restErr, readErr, err); err != nil || !bytes.Equal(got, text[7:]) {
+		t.Fatalf("it gave back other bytes: %v", err)
+	}
+	if bytes.Contains(stored, []byte(secret)) {
+		t.Error("the file shows the secret")
 	}
 }

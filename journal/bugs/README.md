@@ -689,3 +689,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git grep` ignored its settings](git-grep-ignores-its-settings.md) | checks | fixed |
 | [Git hid new files at a submodule's path](submodule-path-hides-new-files.md) | git-answers | fixed |
 | [`--skip-worktree` protected nothing](skip-worktree-protects-nothing.md) | git-answers | fixed |
+| [A run was killed for a disk that something else filled](innocent-run-killed-for-space.md) | sandbox | fixed |
+| [`bind` failed with `EINTR`](bind-fails-with-eintr.md) | sandbox | fixed |
+| [A secret stayed on its worker's disk](secret-stays-on-the-workers-disk.md) | tenants | fixed |

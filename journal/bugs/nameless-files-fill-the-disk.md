@@ -15,12 +15,7 @@ Searching more places cannot find every file: a blocked system call keeps one to
 So the worker now also compares two figures that need no search: the room that the disk has lost since a tenant's commands began, and what the kernel says they have written.
 Each bounds what they hold. The second is read only once the first is too high, so a healthy worker reads nothing more.
 
-The price is that a run which wrote and deleted four times the free room is killed if something other than scratch files fills the disk meanwhile.
-
-[Volumes](../scratch-volumes.md) have replaced all of this for `/tmp` and `$HOME`. It still guards `/cache`.
-
-**Still open there.** The kernel drops the count of a process that nobody waits for (`workers/nameless-files-fill-the-disk:cache-unreaped`). A worker that is not root cannot read the count of one that is not dumpable, and tmpfs counts nothing.
-The `io` controller of cgroups v2 would keep the count.
+[Volumes](../scratch-volumes.md) have replaced all of this for `/tmp` and `$HOME`. For `/cache`, the worker now [searches paused sandboxes first, and counts processes that nobody waited for](innocent-run-killed-for-space.md).
 
 ## Found beside it
 

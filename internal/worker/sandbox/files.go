@@ -6,7 +6,7 @@ import (
 )
 
 // An idle sandbox takes these of the worker's descriptors: init's socket and pidfd, the FUSE device and its top folder,
-// its temporary folders' automount or image, and a listener. One in use has two pipes and a connection too.
+// its temporary folders' image, and a listener. One in use has two pipes and a connection too.
 const filesIdle, filesInUse = 6, 9
 
 // files is how many descriptors sandboxes may take. The rest are for connections, spills, and sandboxes that use more than most.

@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
-	"fmt"
 	"os"
 	"syscall"
 	"unsafe"
@@ -21,27 +19,17 @@ func (s *sandbox) decide(call *heldCall, answer func(unix.Errno) error) {
 		return
 	case unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
 		s.sentOrAllocated.Store(true)
-	case unix.SYS_BIND:
-		if mayBeUnixSocket(call.thread, int32(call.arguments[0])) {
-			s.mountTemporary()
-		}
-	default:
-		s.mountTemporary()
+	case unix.SYS_LANDLOCK_CREATE_RULESET:
+		s.init.usedLandlock.Store(true)
 	}
 	_ = answer(0) // an interrupted call is made again
-}
-
-func mayBeUnixSocket(thread uint32, fd int32) bool {
-	var protocol [32]byte
-	_, err := unix.Getxattr(fmt.Sprintf("/proc/%d/fd/%d", thread, fd), "system.sockprotoname", protocol[:])
-	return err != nil || bytes.HasPrefix(protocol[:], []byte("UNIX"))
 }
 
 // These are struct seccomp_notif and struct seccomp_notif_resp.
 type (
 	heldCall struct {
 		id        uint64
-		thread, _ uint32
+		_         [2]uint32
 		number    int32
 		_         [3]uint32
 		arguments [6]uint64

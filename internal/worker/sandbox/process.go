@@ -5,14 +5,19 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
 // process is a pidfd. Unlike a process id, it can never come to mean another process.
-type process struct{ *os.File }
+type process struct {
+	*os.File
+	// usedLandlock is set before one of its descendants makes a set of rules.
+	usedLandlock atomic.Bool
+}
 
-func openProcess(pidfd int) *process { return &process{os.NewFile(uintptr(pidfd), "pidfd")} }
+func openProcess(pidfd int) *process { return &process{File: os.NewFile(uintptr(pidfd), "pidfd")} }
 
 func (p *process) kill() {
 	// It fails only if the process is gone.

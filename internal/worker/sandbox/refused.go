@@ -24,7 +24,7 @@ func (s *sandbox) kernelLimit() error {
 		return fmt.Errorf("%w: it could not start another process or thread", limits.ErrExceeded)
 	}
 	folders := []string{path.Dir(confine.SocketPath)}
-	if s.temporary != nil && s.temporary.HasVolume() {
+	if s.temporary != nil {
 		folders = append(folders, confine.TemporaryFolders[0])
 	}
 	for _, folder := range folders {

@@ -83,8 +83,6 @@ func NewRunner(options Options) (*Runner, error) {
 	}
 	if err := r.disk.Unavailable(); err != nil {
 		r.log.Info("runs' temporary files are in memory, and may take half of a run's limit on it", "why", err)
-	} else if err := r.disk.NoAutomount(); err != nil {
-		r.log.Info("sandboxes start more slowly, since each needs its scratch volume from the start", "why", err)
 	}
 	r.packagedSettings = sync.OnceValue(r.copyPackagedSettings)
 	r.sweeper.Go(func() { r.packagedSettings() })
@@ -131,6 +129,8 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 		return killed, nil
 	case errors.Is(err, syscall.ENOMEM):
 		return Result{ExitCode: killed.ExitCode, OutOfMemory: true}, nil
+	case errors.Is(err, tempdisk.ErrFull):
+		return Result{ExitCode: killed.ExitCode, ScratchFull: err}, nil
 	case err != nil:
 		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
 	}

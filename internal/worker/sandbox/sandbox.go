@@ -127,7 +127,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		return nil, s.explain(err)
 	}
 	if s.temporary != nil {
-		s.temporary.HandOver(&tempdisk.Sandbox{Root: s.root(), WithInit: s.init.call})
+		s.temporary.HandOver(s.root())
 	}
 	if now, err := os.Stat(setup.Cache); err != nil || !os.SameFile(now, s.cache) {
 		s.cache = nil // it may have mounted either, so no command will take it

@@ -1,8 +1,10 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
 )
 
@@ -24,13 +26,6 @@ func (s *sandbox) makeTemporary(disk *tempdisk.Disk) (err error) {
 	return err
 }
 
-// mountTemporary comes before a call that might reach the temporary folders without their automount noticing.
-func (s *sandbox) mountTemporary() {
-	if s.temporary != nil {
-		_ = s.temporary.MountVolume() // the command's result will have the failure
-	}
-}
-
 // dropTemporary gives up the temporary folders of a sandbox that is gone.
 func (s *sandbox) dropTemporary() {
 	if s.temporary != nil {
@@ -42,7 +37,16 @@ func (s *sandbox) dropTemporary() {
 func (s *sandbox) watchTemporary(stop func(why error)) (unwatch func()) {
 	return s.disk.Watch(&tempdisk.User{
 		Tenant: s.shape.tenant, Folders: s.temporary, Root: s.root(), Stop: stop, Allocated: s.allocated.Load,
+		CPU: s.group.Used, Pause: s.pauseForSearch, Sent: s.mayHaveSentDescriptors,
 	})
+}
+
+// pauseForSearch is tempdisk.User.Pause. A thread that is paused is in no system call, which could keep a file.
+func (s *sandbox) pauseForSearch(do func()) error {
+	if s.init.usedLandlock.Load() {
+		return errors.New("a rule of Landlock may keep a file")
+	}
+	return freeze.Under(s.initPID, s.tenant.Charge).IfQuick(do)
 }
 
 // root returns the path by which the worker reaches the sandbox's root.

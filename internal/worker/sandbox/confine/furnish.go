@@ -62,9 +62,6 @@ func (p *plan) attachWorkspace() {
 // waits for them, so the mounts are moved under one and go together.
 const used = "/.branchyard/used"
 
-// SpareMountPoint is a folder that the worker may mount on for a moment, in a sandbox that has a Setup.Volume.
-const SpareMountPoint = used
-
 // clear undoes furnish.
 func (p *plan) clear(onDisk bool) {
 	if onDisk {

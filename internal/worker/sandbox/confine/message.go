@@ -45,7 +45,7 @@ type Setup struct {
 // Features is the part of a Setup that names no path.
 type Features struct {
 	Mount, Proxy bool
-	// HoldAllocations has fallocate, sendmsg and the calls that bypass an automount wait for the worker.
+	// HoldAllocations has fallocate, sendmsg and landlock_create_ruleset wait for the worker.
 	// Otherwise fallocate is not supported.
 	HoldAllocations bool
 	// ScratchBytes bounds the scratch space that is in memory.

@@ -70,7 +70,7 @@ var CanHoldCalls = sync.OnceValue(func() bool {
 	return <-answer
 })
 
-func buildFilter(password uint64, holdAllocations, onDisk bool) filter {
+func buildFilter(password uint64, holdAllocations bool) filter {
 	const namespaceFlags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 		unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
 	allow := verdict(unix.SECCOMP_RET_ALLOW)
@@ -105,13 +105,12 @@ func buildFilter(password uint64, holdAllocations, onDisk bool) filter {
 		// These can pass a descriptor to another sandbox, through a socket in the cache. The worker has to know.
 		ifEqual(unix.SYS_SENDMSG, ifInit, send),
 		ifEqual(unix.SYS_SENDMMSG, send),
+		// Its rules keep deleted files, where /proc does not show them. With flags, it only answers a question.
+		ifEqual(unix.SYS_LANDLOCK_CREATE_RULESET, load(thirdArgument), ifEqual(0, send), allow),
 		// These would flush the host's disks. Nothing that a sandbox writes needs it, so they just succeed.
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),
 	)
-	if holdAllocations && onDisk {
-		calls = append(calls, holdAutomountBypasses(ifInit)...)
-	}
 	for _, call := range initsCalls {
 		calls = append(calls, ifEqual(call, ifInit, fail(unix.EPERM))...)
 	}
@@ -120,24 +119,6 @@ func buildFilter(password uint64, holdAllocations, onDisk bool) filter {
 	}
 	return join(load(architectureOffset), ifEqual(architecture, calls, allow), verdict(unix.SECCOMP_RET_KILL_PROCESS))
 }
-
-// holdAutomountBypasses has the worker mount the temporary folders' volume before the calls that their automount cannot
-// redirect. Bind does not try again after ESTALE. The others keep hold of a folder without asking its file system.
-func holdAutomountBypasses(ifInit filter) filter {
-	hold, allow := verdict(unix.SECCOMP_RET_USER_NOTIF), verdict(unix.SECCOMP_RET_ALLOW)
-	code := join(
-		ifEqual(unix.SYS_BIND, ifInit, hold),
-		ifEqual(unix.SYS_INOTIFY_ADD_WATCH, hold),
-		ifEqual(unix.SYS_OPENAT2, hold), // the filter cannot see its flags
-	)
-	for _, open := range openCalls {
-		code = append(code, ifEqual(open.number, load(open.flags), when(unix.BPF_JSET, unix.O_PATH, hold), allow)...)
-	}
-	return code
-}
-
-// An openCall is a call that opens a path, and the offset of its flags.
-type openCall struct{ number, flags uint32 }
 
 func load(offset uint32) filter {
 	return filter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}}

@@ -82,7 +82,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	}
 	open.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
 	err = errors.Join(err, open.setLimits(features))
-	open.restrictPrograms(password, features.HoldAllocations, inherited.onDisk())
+	open.restrictPrograms(password, features.HoldAllocations)
 	listener := -1
 	if features.HoldAllocations {
 		listener = own.listener
@@ -201,7 +201,7 @@ func (p *plan) setLimits(features *Features) error {
 }
 
 // restrictPrograms gives init what its programs must be born with, and hides it from them. It keeps its capabilities.
-func (p *plan) restrictPrograms(password uint64, holdAllocations, onDisk bool) {
+func (p *plan) restrictPrograms(password uint64, holdAllocations bool) {
 	for capability := 0; ; capability++ {
 		if unix.Prctl(unix.PR_CAPBSET_READ, uintptr(capability), 0, 0, 0) != nil {
 			break // past the last that this kernel knows
@@ -210,7 +210,7 @@ func (p *plan) restrictPrograms(password uint64, holdAllocations, onDisk bool) {
 	}
 	p.add("hide init", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	p.add("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
-	code := keep(p.arena, buildFilter(password, holdAllocations, onDisk))
+	code := keep(p.arena, buildFilter(password, holdAllocations))
 	flags := 0
 	if holdAllocations {
 		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER

@@ -14,6 +14,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// firstPatience is how long threads have to stop. One may be waiting in the kernel for another that has
 	// stopped, so all are then let go, and the next try is twice as long.
 	firstPatience = time.Second
+	// quickPatience is that time where there is no next try.
+	quickPatience = 4 * firstPatience
 	// eagerSweeps follow each other at once. Later ones leave the CPU to the threads.
 	eagerSweeps = 4
 	reapEvery   = 5 * time.Millisecond
@@ -31,7 +34,7 @@ const (
 
 var errImpatient = errors.New("some threads have not stopped")
 
-// Namespace is the processes under an init. Only one goroutine may use it at a time.
+// Namespace is the processes under an init. Its pauses take turns.
 type Namespace struct {
 	init   int
 	charge func(time.Duration)
@@ -57,6 +60,9 @@ func (n *Namespace) During(do func()) error {
 	}
 }
 
+// IfQuick is During, but it also fails if the threads take seconds to stop.
+func (n *Namespace) IfQuick(do func()) error { return n.try(quickPatience, do) }
+
 // Allowed fails if a process may not be traced. It stops nothing.
 func Allowed(pid int) error {
 	seized := make(chan error, 1)
@@ -64,7 +70,25 @@ func Allowed(pid int) error {
 	return os.NewSyscallError("ptrace", <-seized)
 }
 
+// pausing has a channel for each init whose namespace is being paused, which is closed afterwards. A thread has one tracer.
+var pausing sync.Map
+
+func (n *Namespace) takeTurn() (end func()) {
+	own := make(chan struct{})
+	for {
+		other, taken := pausing.LoadOrStore(n.init, own)
+		if !taken {
+			return func() {
+				pausing.Delete(n.init)
+				close(own)
+			}
+		}
+		<-other.(chan struct{})
+	}
+}
+
 func (n *Namespace) try(patience time.Duration, do func()) error {
+	defer n.takeTurn()()
 	stopped, release := make(chan error), make(chan struct{})
 	tracer := onDoomedThread(func() {
 		start := threadTime()

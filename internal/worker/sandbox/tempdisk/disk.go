@@ -2,10 +2,12 @@
 //
 // A sandbox that uses them gets a volume: a file system of fixed size in a sparse file, so the kernel enforces its
 // limit. Small files never leave the kernel's cache, and large ones take no memory that it cannot have back. A volume
-// has no name and is mounted only in its sandbox, so nothing of it outlives a worker. See journal/scratch-volumes.md.
+// has no name, is encrypted, and is mounted only in its sandbox, so nothing of it outlives a worker.
+// See journal/scratch-volumes.md.
 package tempdisk
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -20,8 +22,6 @@ type Disk struct {
 	// loops is nil if unavailable is not.
 	loops       *loops
 	unavailable error
-	// noAutomount is why each sandbox needs its volume from the start, or nil.
-	noAutomount error
 	// largest bounds a volume's size.
 	largest   uint64
 	maxSpare  int
@@ -49,9 +49,6 @@ func Open(dir string, maxSpare int) (*Disk, error) {
 		freeBytes: func() (int64, error) { return freeBytesAt(dir) }, tenants: map[string]*tenant{},
 	}
 	d.loops, d.unavailable = openLoops()
-	if d.unavailable == nil {
-		d.noAutomount = probeAutomount()
-	}
 	var err error
 	d.lastFree, err = d.freeBytes()
 	return d, err
@@ -62,11 +59,8 @@ func (d *Disk) Unavailable() error {
 	if d.unavailable == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: run the worker as root, on a kernel with loop devices and ext4", d.unavailable)
+	return fmt.Errorf("%w: run the worker as root, on a kernel with loop devices, and ext4 with encryption", d.unavailable)
 }
-
-// NoAutomount says why even a sandbox that writes no temporary file gets a volume, or returns nil.
-func (d *Disk) NoAutomount() error { return d.noAutomount }
 
 // Close waits for the work that Enforce has started, and frees the volumes that no sandbox has.
 func (d *Disk) Close() {
@@ -95,7 +89,9 @@ func (d *Disk) take(bytes uint64) (*Volume, error) {
 		return v, nil
 	}
 	v, err := newVolume(d.loops, d.dir, size)
-	if err != nil {
+	if errors.Is(err, unix.ENOSPC) {
+		return nil, fmt.Errorf("%w: %w", ErrFull, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("make scratch space on the worker's disk: %w", err)
 	}
 	return v, nil

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // Sharing the disk
@@ -40,9 +41,14 @@ type User struct {
 	Stop func(why error)
 	// Allocated, unless nil, returns the bytes that it has asked of fallocate.
 	Allocated func() int64
+	// CPU, unless nil, returns the time of all that has ever run in its sandbox.
+	CPU func() time.Duration
+	// Pause calls a function while its programs keep files only in ways that /proc shows, or fails.
+	Pause func(do func()) error
+	// Sent, unless nil, reports whether it may have sent a descriptor to another sandbox.
+	Sent func() bool
 
-	// highestFree is the most room that the disk was seen to have since it began.
-	highestFree int64
+	began time.Time
 	// held is what its volume was last found to hold.
 	held     int64
 	hasFiles bool
@@ -53,8 +59,13 @@ type tenant struct {
 	users map[*User]struct{}
 	// orphans are volumes whose sandboxes are gone, and which another of its sandboxes may still have open.
 	orphans []*Volume
-	// counting is set while boundWritten runs.
+	// highestFree is the most room that the disk was seen to have since it last had no command.
+	highestFree int64
+	// passedOn is what the commands that have ended since then wrote, if they may have sent their files to others.
+	passedOn atomic.Int64
+	// counting is set while stopHolders runs, which has cleared to itself.
 	counting atomic.Bool
+	cleared  *clearance
 }
 
 // tenant needs the mutex.
@@ -70,21 +81,20 @@ func (d *Disk) Watch(user *User) (unwatch func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := d.tenant(user.Tenant)
-	user.highestFree = d.lastFree
+	if len(t.users) == 0 {
+		t.highestFree = d.lastFree
+		t.passedOn.Store(0)
+	}
+	user.began = time.Now()
 	t.users[user] = struct{}{}
 	return func() {
+		if user.Sent != nil && user.Sent() {
+			t.passedOn.Add(user.written())
+		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(t.users, user)
 	}
-}
-
-// volume returns nil unless the command's folders have one.
-func (u *User) volume() *Volume {
-	if u.Folders == nil {
-		return nil
-	}
-	return u.Folders.volume.Load()
 }
 
 // An emptySchedule says when to count the volumes in which no file has been seen, as most are. Files threaten the disk
@@ -156,11 +166,11 @@ func (d *Disk) holders() (holders []*holder) {
 // It stops those that have lost a write.
 func (h *holder) countUsers(withEmpty bool) (unwritten int64) {
 	for _, user := range h.users {
-		v := user.volume()
-		if v == nil || !user.hasFiles && !withEmpty {
+		if user.Folders == nil || !user.hasFiles && !withEmpty {
 			h.bytes += user.held
 			continue
 		}
+		v := user.Folders.volume
 		inside, _ := v.usageAt(user.Root + "/tmp") // a sandbox that is gone holds nothing
 		user.hasFiles = inside.files > 0
 		if user.hasFiles && v.failed() {

@@ -67,11 +67,7 @@ func (r *trial) fill(mebibytes int) (*Volume, *os.File) {
 	return v, file
 }
 
-func foldersOn(v *Volume) *Folders {
-	f := new(Folders)
-	f.volume.Store(v)
-	return f
-}
+func foldersOn(v *Volume) *Folders { return &Folders{volume: v} }
 
 func (r *trial) start(tenant, name string, mebibytes int) (*Volume, *os.File) {
 	v, file := r.fill(mebibytes)

@@ -1,19 +1,21 @@
 package tempdisk
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"sync"
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/branchyard/branchyard/internal/check/hosttest"
 )
 
-func TestWithoutAnAutomountFoldersHaveTheirVolumesAtOnce(t *testing.T) {
+func TestFoldersHaveTheirVolumesAtOnce(t *testing.T) {
 	hosttest.NeedLoopDevices(t)
 	r := newTrial(t, t.TempDir())
-	r.noAutomount = errors.New("an old kernel")
 	all, errs := make([]*Folders, 8), make([]error, 8)
 	var making sync.WaitGroup
 	for i := range all {
@@ -36,14 +38,27 @@ func TestFoldersThatGotNoVolumeFailTheirCommand(t *testing.T) {
 	tiny, err := mountDetached("tmpfs", "disk", 0, "size=4k")
 	must(t, err)
 	defer tiny.Close()
-	f, err := newTrial(t, pathOf(tiny)).NewFolders("red", 1<<20)
+	if _, err := newTrial(t, pathOf(tiny)).NewFolders("red", 1<<20); !errors.Is(err, ErrFull) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestNothingInTheFoldersReachesTheDiskInPlainText(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	const secret = "sample-password"
+	f, err := newTrial(t, t.TempDir()).NewFolders("red", 1<<20)
 	must(t, err)
 	defer f.Release(false)
-	f.HandOver(&Sandbox{})
-	for _, err := range []error{f.MountVolume(), f.Check(), f.Reset()} {
-		if !errors.Is(err, ErrFull) {
-			t.Errorf("got %v", err)
-		}
+	must(t, f.volume.eachFolder(func(path string) error {
+		return errors.Join(os.WriteFile(path+"/"+secret, []byte(secret), 0o600), os.Symlink(secret, path+"/link"))
+	}))
+	root, err := os.Open(pathOf(f.Mount()))
+	must(t, err)
+	defer root.Close()
+	must(t, unix.Syncfs(int(root.Fd())))
+	image, err := os.ReadFile(pathOf(f.volume.image))
+	if must(t, err); bytes.Contains(image, []byte(secret)) {
+		t.Error("the image shows the secret")
 	}
 }
 

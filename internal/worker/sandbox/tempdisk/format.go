@@ -141,8 +141,8 @@ func bitmap(firstFree, end int64) []byte {
 
 func (l *layout) putSuperblock(s []byte) {
 	const (
-		extAttr, dirIndex, sparseSuper2                                 = 0x8, 0x20, 0x200
-		fileType, extents                                               = 0x2, 0x40
+		extAttr, dirIndex, sparseSuper2, stableInodes                   = 0x8, 0x20, 0x200, 0x800
+		fileType, extents, encrypt                                      = 0x2, 0x40, 0x10000
 		sparseSuper, largeFile, hugeFile, gdtCsum, dirNlink, extraIsize = 0x1, 0x2, 0x8, 0x10, 0x20, 0x40
 	)
 	inodes := l.groups * l.inodesPerGroup
@@ -164,8 +164,8 @@ func (l *layout) putSuperblock(s []byte) {
 	put32(s[0x4c:], 1)                     // s_rev_level
 	put32(s[0x54:], reservedInodes+1)      // s_first_ino
 	put16(s[0x58:], inodeBytes)            // s_inode_size
-	put32(s[0x5c:], extAttr|dirIndex|sparseSuper2)
-	put32(s[0x60:], fileType|extents)
+	put32(s[0x5c:], extAttr|dirIndex|sparseSuper2|stableInodes)
+	put32(s[0x60:], fileType|extents|encrypt)
 	put32(s[0x64:], sparseSuper|largeFile|hugeFile|gdtCsum|dirNlink|extraIsize)
 	copy(s[0x68:], l.uuid[:])
 	rand.Read(s[0xec:0xfc]) // s_hash_seed

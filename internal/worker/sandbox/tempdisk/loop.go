@@ -42,7 +42,8 @@ func openLoops() (*loops, error) {
 	return l, nil
 }
 
-// probe fails if this process may not open loop devices, or the kernel has no ext4. It needs no room on the disk.
+// probe fails if this process may not open loop devices, or the kernel has no ext4 that encrypts.
+// It needs no room on the disk.
 func (l *loops) probe() error {
 	device, err := l.openFree(0)
 	if err != nil && !errors.Is(err, unix.ENXIO) {
@@ -53,7 +54,7 @@ func (l *loops) probe() error {
 	if err != nil {
 		return fmt.Errorf("mount ext4: %w", err)
 	}
-	return unix.Close(context)
+	return errors.Join(unix.Close(context), probeEncryption())
 }
 
 func (l *loops) close() {

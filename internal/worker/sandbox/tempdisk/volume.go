@@ -1,6 +1,7 @@
 package tempdisk
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -21,6 +22,7 @@ const mostIdleBytes = 4 << 20
 type Volume struct {
 	size  int64
 	image *os.File
+	key   volumeKey
 	// device is the path of its loop device, which passes to another file once the volume is mounted nowhere.
 	device string
 	// fresh is what statfs said when it was new, and freshFolder what its folders had then.
@@ -40,6 +42,7 @@ func newVolume(loops *loops, dir string, size int64) (*Volume, error) {
 		return nil, err
 	}
 	v := &Volume{size: size, image: image}
+	rand.Read(v.key[:])
 	if err := v.create(loops); err != nil {
 		v.close()
 		return nil, err
@@ -74,7 +77,17 @@ func (v *Volume) mountDevice() (err error) {
 	// Nothing here need survive a crash, and a deleted file's room goes back to the disk at once.
 	v.mount, err = mountDetached("ext4", v.device, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV,
 		"nobarrier", "noauto_da_alloc", "discard", "noinit_itable", "no_prefetch_block_bitmaps", "inode_readahead_blks=0")
-	return err
+	if err != nil {
+		return err
+	}
+	// The kernel forgets the key with the last mount.
+	for _, folder := range confine.VolumeFolders {
+		if err := v.key.encrypt(pathOf(v.mount) + folder); err != nil {
+			v.unmount()
+			return err
+		}
+	}
+	return nil
 }
 
 // openDevice returns nil if the volume is mounted nowhere any more. The device stays the volume's while it is open.

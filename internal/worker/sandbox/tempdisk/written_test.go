@@ -23,3 +23,18 @@ func TestRoomThatNoSearchFindsIsChargedToThoseWhoWrote(t *testing.T) {
 	r.expectStopped(210)
 	r.expectStopped(100, "allocator", "writer")
 }
+
+func TestFilesInASocketAreChargedThoughTheirWriterHasEnded(t *testing.T) {
+	r := newTrial(t, t.TempDir())
+	r.expectStopped(1000)
+	for name, queued := range map[string]int{"heir": 90, "bystander": 0} {
+		root := t.TempDir()
+		for _, folder := range []string{"/cache", "/proc/2/task/2", "/proc/2/fd/3", "/proc/2/fdinfo"} {
+			must(t, os.MkdirAll(root+folder, 0o700))
+		}
+		must(t, os.WriteFile(root+"/proc/2/fdinfo/3", fmt.Appendf(nil, "pos: 0\nscm_fds: %d\n", queued), 0o600))
+		r.watch(name, &User{Root: root, Pause: func(do func()) error { do(); return nil }})
+	}
+	r.Watch(&User{Root: t.TempDir(), Allocated: func() int64 { return 900 << 20 }, Sent: func() bool { return true }})()
+	r.expectStopped(100, "heir")
+}

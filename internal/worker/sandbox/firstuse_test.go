@@ -34,19 +34,9 @@ func init() {
 		}
 		return nil
 	}
-	roles["listen-on-loopback"] = func([]string) error {
-		_, err := net.Listen("tcp", "127.0.0.1:0")
-		return err
-	}
 }
 
 const printTmpType = `awk '$2 == "/tmp" { type = $3 } END { print type }' /proc/mounts`
-
-func TestACommandThatWritesNoTemporaryFileGetsNoVolume(t *testing.T) {
-	hosttest.NeedLoopDevices(t)
-	const script = `cat ~/.gitconfig /tmp/a/b 2>/dev/null; echo >/cache/a; branchyard listen-on-loopback; `
-	expect(t, newRunner(t, Options{}), shell(script+printTmpType), "fuse")
-}
 
 func TestEveryFirstUseOfTheTemporaryFoldersReachesTheVolume(t *testing.T) {
 	hosttest.NeedLoopDevices(t)
