@@ -2,8 +2,8 @@
 # Promised: the worker ends runs whose files fill its disk, and no others.
 # Should: a run is killed for deleted files in /cache, however it keeps them, though nobody waits for the processes that write them.
 # Another run of its tenant, which writes and deletes all the while, lands.
-# Needs root, for a loop device. CONTROL=1: the files have names.
-# Other cases: mapped blocked
+# Needs root, for a loop device. CONTROL=1: it keeps no file. In the case "named", the files are not deleted.
+# Other cases: mapped blocked named
 . "$(dirname "$0")/../lib.sh"
 trap 'by down >/dev/null 2>&1; umount -l "$T/cluster/data/worker-1" 2>/dev/null; clean' EXIT
 
@@ -16,14 +16,14 @@ by run --timeout 5m -- sh -ec 'exec 3>result; churn() { head -c 5M /dev/zero >/c
 until grep -q built innocent; do must kill -0 $innocent; sleep 0.1; done
 by run --timeout 5m -- python3 -c '
 import ctypes, os, signal, sys, tempfile, threading, time
-way, libc, size = sys.argv[1], ctypes.CDLL(None), 10 << 20
+way, libc, size = "closed" if sys.argv[2] else sys.argv[1], ctypes.CDLL(None), 10 << 20
 signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 full = os.pipe()[1]
 os.write(full, bytes(65536))
 def free(): return (disk := os.statvfs("/cache")).f_bavail * disk.f_bsize
 for _ in range(free() // size - 3):
     fd, name = tempfile.mkstemp(dir="/cache")
-    if not sys.argv[2]: os.unlink(name)
+    if way != "named": os.unlink(name)
     if os.fork() == 0:
         os.write(fd, bytes(size))
         os._exit(0)
