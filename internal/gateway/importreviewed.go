@@ -63,7 +63,7 @@ func (g *gateway) familyOf(ctx context.Context, who *caller, end *pb.End) (strin
 	return patiently(ctx, func(ctx context.Context) (string, error) {
 		var kept pb.Kept
 		data, err := g.stores.RunBody(ctx, who.tenant, end.Receipt.Id, end.KeptChanges)
-		err = cmp.Or(err, kept.UnmarshalVTUnsafe(data))
+		err = cmp.Or(err, kept.UnmarshalVTUnsafe(pb.KeptMessage(data)))
 		return strings.Clone(kept.Family), err
 	})
 }

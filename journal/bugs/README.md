@@ -692,3 +692,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A run was killed for a disk that something else filled](innocent-run-killed-for-space.md) | sandbox | fixed |
 | [`bind` failed with `EINTR`](bind-fails-with-eintr.md) | sandbox | fixed |
 | [A secret stayed on its worker's disk](secret-stays-on-the-workers-disk.md) | tenants | fixed |
+| [A run that the leader ends keeps nothing](leader-ends-an-auto-apply.md) | apply | fixed |

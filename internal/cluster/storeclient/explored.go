@@ -27,6 +27,6 @@ func (c *Client) explored(ctx context.Context, tenant string, body *pb.Body) ([]
 	whole, saved := body.CloneVT(), &pb.SavedRun{}
 	whole.Snapshot = ""
 	encoded, err := c.RunBody(ctx, tenant, body.Snapshot, whole)
-	err = cmp.Or(err, saved.UnmarshalVTUnsafe(encoded))
+	err = cmp.Or(err, saved.UnmarshalVTUnsafe(pb.KeptMessage(encoded)))
 	return saved.GetMove().GetExplored(), err
 }

@@ -217,8 +217,25 @@ func (b *Branch) Unwritten() []string {
 	written := writtenNames(b.sealed.Mutations)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.dropped)), func(name string) bool {
 		changes := b.dropped[name].Changes
-		return written[name] || len(changes) > 0 && len(writtenNames(changes)) == 0
+		return written[name] || b.madeAgainAsItWas(b.dropped[name]) || len(changes) > 0 && len(writtenNames(changes)) == 0
 	})
+}
+
+// madeAgainAsItWas reports whether a dropped write to a file needs no net change, since another run has made the same.
+// Equal bytes do not show that, for both runs may have added one to a count. So the file must have been written again.
+func (b *Branch) madeAgainAsItWas(d *pb.Dropped) bool {
+	e := b.paths[d.Name]
+	if e == nil || e.base == nil || d.Before == nil {
+		return false
+	} else if d.Changes[0].Op == pb.Mutation_DELETE_FILE {
+		return !e.isFile()
+	}
+	ours := copiedFile(d.Changes[0])
+	if ours == nil || !e.changed || e.file == nil || e.file.mode != ours.mode || e.file.size() != ours.size() {
+		return false
+	}
+	same, err := b.hasPrefix(e.file, ours)
+	return same && err == nil
 }
 
 // Finished says that the branch has all of its program's work, so that no dropped write is missing any more.

@@ -80,7 +80,7 @@ func (s *session) storeExplored() error {
 	if err != nil {
 		return err
 	}
-	return s.amend(s.ctx, &pb.Amend{Snapshot: id, SnapshotSerial: serial})
+	return s.amend(s.ctx, &pb.Amend{Snapshot: id, SnapshotSerial: serial, ExploredAt: new(s.effects.Fork)})
 }
 
 // resumeExplored goes on from what storeExplored stored.

@@ -265,6 +265,7 @@ func (s *session) adopt(saved *pb.SavedRun) (err error) {
 	s.ownMessage.Store(saved.Message)
 	s.author.Store(saved.Author)
 	s.readHistory.Store(saved.ReadHistory)
+	s.unheard.CompareAndSwap(false, saved.Unheard)
 	s.stale.Store(new(branch.LoadStale(saved.Stale...)))
 	s.start.undelivered = s.deliveries.add(branch.LoadStale(saved.Undelivered...)).Serial
 	for _, name := range saved.Branch.OwnMailboxes {

@@ -56,6 +56,8 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 	s.steering.Unlock()
 	if err != nil {
 		return "", err
+	} else if saved.Unheard {
+		return "", errUnheardSnapshot
 	}
 	if s.spec.Open { // a conflict hands its caller the dropped writes, as a refresh does
 		saved.Branch.Debts = slices.DeleteFunc(saved.Branch.Debts, func(d *pb.SavedDebt) bool {
@@ -83,6 +85,8 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 	return id, nil
 }
 
+var errUnheardSnapshot = fmt.Errorf("a reply with a message or a restart was never read, so no snapshot of this attempt could land: %w", syscall.EINVAL)
+
 var errNoSnapshot = fmt.Errorf("neither a check nor an apply can take a snapshot: %w", syscall.EINVAL)
 
 func (checkSocket) SaveSnapshot([]byte, []string) (string, error) { return "", errNoSnapshot }
@@ -109,7 +113,7 @@ func (s *session) save(scratch []byte, keep []string, withGit bool, loan *loan) 
 func (s *session) describeRun() *pb.SavedRun {
 	saved := &pb.SavedRun{
 		Format: savedFormat, ReadHistory: s.readHistory.Load(), WillRepair: s.willRepair.Load(),
-		Repairs: s.repairs + s.origin.repairs, Refreshes: s.refreshed,
+		Repairs: s.repairs + s.origin.repairs, Refreshes: s.refreshed, Unheard: s.unheard.Load(),
 		Undelivered: branch.SaveStale(s.deliveries.again().Stale...),
 	}
 	saved.Sandbox = inheritSandbox(&api.RunSpec{}, s.sandboxSpec())

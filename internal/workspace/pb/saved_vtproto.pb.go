@@ -37,6 +37,7 @@ func (m *SavedRun) CloneVT() *SavedRun {
 	r.WillRepair = m.WillRepair
 	r.Move = m.Move.CloneVT()
 	r.Repository = m.Repository.CloneVT()
+	r.Unheard = m.Unheard
 	if rhs := m.Scratch; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -664,6 +665,9 @@ func (this *SavedRun) EqualVT(that *SavedRun) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Sandbox, that.Sandbox) {
+		return false
+	}
+	if this.Unheard != that.Unheard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1550,6 +1554,18 @@ func (m *SavedRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unheard {
+		i--
+		if m.Unheard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Sandbox != nil {
 		if vtmsg, ok := interface{}(m.Sandbox).(interface {
@@ -3227,6 +3243,9 @@ func (m *SavedRun) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Unheard {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4271,6 +4290,26 @@ func (m *SavedRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unheard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8549,6 +8588,26 @@ func (m *SavedRun) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unheard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
