@@ -62,7 +62,7 @@ func (c *Campaign) Control(request *api.ControlCampaignRequest, tries Tries) err
 	}
 	if h := c.header; h.ControlId != "" {
 		kept := h.EarlierControls[max(0, len(h.EarlierControls)+1-rememberedControls):]
-		h.EarlierControls = append(kept, xxhash.Sum64String(h.ControlId))
+		h.EarlierControls = slices.Concat(kept, []uint64{xxhash.Sum64String(h.ControlId)})
 	}
 	c.header.ControlId = request.FenceId
 	return nil
