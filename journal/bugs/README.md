@@ -693,3 +693,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`bind` failed with `EINTR`](bind-fails-with-eintr.md) | sandbox | fixed |
 | [A secret stayed on its worker's disk](secret-stays-on-the-workers-disk.md) | tenants | fixed |
 | [A run that the leader ends keeps nothing](leader-ends-an-auto-apply.md) | apply | fixed |
+| [More plain git commands failed](more-plain-git-commands-fail.md) | git-answers | fixed |
+| [`git archive` missed new attributes](archive-misses-new-attributes.md) | git-answers | fixed |
+| [`$BRANCHYARD_STALE` was cut in silence](stale-list-is-cut-in-silence.md) | repairs | fixed |

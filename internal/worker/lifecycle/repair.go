@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// staleVariable lists a repair command's stale paths, one to a line, as far as staleVariableSize allows.
+	// staleVariable lists a repair command's stale paths, one to a line. With only some, it would leave the rest stale.
 	staleVariable     = "BRANCHYARD_STALE"
 	staleVariableSize = 64 << 10
 	// namedWinners bounds the commits whose run a repair looks up.
@@ -169,9 +169,8 @@ func (s *session) repairByCommand(conflict *branch.Conflict) (handOver bool, err
 func (s *session) repairWithCommand(stale []agent.Stale) error {
 	var paths, report strings.Builder
 	for _, item := range stale {
-		path := api.QuotePath(item.Path)
-		if paths.Len()+len(path) < staleVariableSize {
-			fmt.Fprintln(&paths, path)
+		if fmt.Fprintln(&paths, api.QuotePath(item.Path)); paths.Len() > staleVariableSize {
+			return s.rerun(fmt.Sprintf("the %d stale paths do not fit in the %d KiB of $%s", len(stale), staleVariableSize>>10, staleVariable))
 		}
 		report.WriteString(item.Heading() + item.Diff)
 	}

@@ -68,7 +68,7 @@ type Request struct {
 	Asked bool
 	// Paths are those that the command's words may name.
 	Paths []string
-	// Globs are those of its pathspecs that have wildcards, and must match some file.
+	// Globs are those of its pathspecs that have wildcards, and must match some file. One with the magic "glob" starts with "/".
 	Globs []string
 	// Subtrees are the directories of which it needs every file. ListsNames says that their names are a read.
 	Subtrees   []string

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bmatcuk/doublestar/v4"
+
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -82,8 +84,12 @@ func (t *trunk) addNamed(to cone, path string) error {
 	return t.addNamed(to, keys.Child(path, names[max(0, firstFile)]))
 }
 
-// matchesGlob matches as a pathspec does, whose wildcards take slashes too.
+// matchesGlob matches as a pathspec does, whose wildcards take slashes too, unless it has the magic "glob".
 func matchesGlob(glob, file string) bool {
+	if glob, hasMagic := strings.CutPrefix(glob, "/"); hasMagic {
+		matches, _ := doublestar.Match(strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`, "}", `\}`).Replace(glob), file)
+		return matches || glob == file
+	}
 	flat := strings.NewReplacer("/", "\x00", "[!", "[^")
 	matches, _ := filepath.Match(flat.Replace(glob), flat.Replace(file)) // git takes a malformed one as a name
 	return matches || glob == file
@@ -91,7 +97,7 @@ func matchesGlob(glob, file string) bool {
 
 // addMatch adds the directory of the shallowest file that a wildcard matches.
 func (t *trunk) addMatch(to cone, glob string) error {
-	top := keys.Parent(glob[:strings.IndexAny(glob+"*", `*?[\`)] + "_")
+	top := keys.Parent(strings.TrimPrefix(glob[:strings.IndexAny(glob+"*", `*?[\`)], "/") + "_")
 	for next := []string{top}; len(next) > 0; next = next[1:] {
 		tree, err := t.tree(next[0])
 		if err != nil {

@@ -95,7 +95,7 @@ func (r *Repository) initialize() (*state, error) {
 	maps.Copy(all, files{
 		".git/HEAD":                     []byte("ref: refs/heads/main\n"),
 		".git/config":                   fmt.Appendf([]byte(config), trackingConfig, "main"),
-		".git/objects/info/alternates":  []byte("../../" + gitcall.Files + "\n"),
+		".git/objects/info/alternates":  []byte(confine.Workspace + "/" + gitcall.Files + "\n"),
 		".git/packed-refs":              trunk.imported.tags(),
 		".git/refs/heads/main":          line(trunk.landed().id),
 		".git/refs/remotes/origin/HEAD": []byte("ref: refs/remotes/origin/main\n"),

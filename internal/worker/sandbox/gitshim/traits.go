@@ -58,13 +58,13 @@ var commands = map[string]traits{
 	"merge merge-recursive merge-ours pull rebase revert cherry-pick":     changesFiles,
 
 	"status":                       {shape: gitcall.Sparse, scans: true, asks: true},
-	"add stage":                    {shape: gitcall.Sparse, scans: true, stages: true},
+	"add stage":                    {shape: gitcall.Sparse, scans: true, stages: true, describes: true},
 	"clean":                        {shape: gitcall.Sparse, scans: true},
 	"ls-files grep":                {shape: gitcall.Partial, reach: pathspecs, revisions: true, asks: true},
 	"diff diff-index":              {shape: gitcall.Sparse, history: true, revisions: true, asks: true},
 	"blame annotate":               {shape: gitcall.Sparse, history: true, onlyNamed: true, asks: true},
 	"diff-files check-attr":        {shape: gitcall.Partial, asks: true},
-	"check-ignore":                 {shape: gitcall.Partial, asks: true},
+	"check-ignore":                 {shape: gitcall.Partial, describes: true, asks: true},
 	"submodule submodule--helper":  {shape: gitcall.Partial},
 	"describe":                     {shape: gitcall.Sparse},
 	"write-tree":                   {shape: gitcall.Sparse},
@@ -124,6 +124,7 @@ func traitsOf(name string, args []string) traits {
 		t.scans = hasOption(args, "-u", "-a", "--include-untracked", "--all") && args[0] != "show"
 		// Merge runs create, which does not compare files first, and so fails unless the index vouches for the unchanged ones.
 		t.parents = len(args) == 0 || args[0] != "create"
+		t.describes = len(args) > 1 && (args[0] == "push" || isOption(args[0]))
 	case "apply":
 		if !hasOption(args, "-3", "-N", "--3way", "--index", "--cached", "--intent-to-add") {
 			t = traits{}

@@ -2,6 +2,7 @@ package gitshim
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -65,7 +66,7 @@ func (c *command) request() *gitcall.Request {
 		if c.location == otherWorkTree && request.OnlyPaths {
 			request.Paths = append(request.Paths, c.pathsInOwnTree(word)...)
 		}
-		if glob, within := relative(resolve(c.dir, word)); within && c.mustMatch(word) {
+		if glob, within := c.globOf(word); within && c.mustMatch(word) {
 			request.Globs = append(request.Globs, glob)
 		}
 	}
@@ -82,6 +83,9 @@ func (c *command) request() *gitcall.Request {
 	if c.scans { // the shadow has this directory
 		request.Paths = append(request.Paths, c.pathsOf(".")...)
 	}
+	if c.name == "archive" {
+		request.Paths = append(request.Paths, attributesAbove(append(c.pathsOf("."), request.Paths...))...)
+	}
 	for _, word := range c.reachedWords() {
 		if path, within := c.pathspec(word); within {
 			request.Subtrees = append(request.Subtrees, path)
@@ -90,11 +94,49 @@ func (c *command) request() *gitcall.Request {
 	return request
 }
 
+// attributesAbove returns the files that may give attributes to some paths, apart from those within them.
+func attributesAbove(paths []string) (files []string) {
+	for _, path := range paths {
+		for path != "" {
+			path = path[:max(0, strings.LastIndexByte(path, '/'))]
+			files = append(files, strings.TrimPrefix(path+"/.gitattributes", "/"))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(files)))
+}
+
+// globOf spells a pathspec as Request.Globs does, and reports whether it can.
+func (c *command) globOf(word string) (string, bool) {
+	dir, mark := c.dir, ""
+	if slices.Contains(c.options, "--glob-pathspecs") || os.Getenv("GIT_GLOB_PATHSPECS") != "" {
+		mark = "/"
+	}
+	if rest, fromTop := strings.CutPrefix(word, ":/"); fromTop {
+		dir, word = confine.Workspace, rest
+	} else if magic, rest, _ := strings.Cut(word, ")"); strings.HasPrefix(magic, ":(") {
+		word = rest
+		for kind := range strings.SplitSeq(magic[2:], ",") {
+			switch kind {
+			case "top":
+				dir = confine.Workspace
+			case "glob":
+				mark = "/"
+			default:
+				return "", false
+			}
+		}
+	}
+	glob, within := relative(resolve(dir, word))
+	return mark + glob, within && !strings.HasPrefix(word, ":")
+}
+
 // mustMatch reports whether a word is a wildcard at which git gives up unless the index has a match.
 func (c *command) mustMatch(word string) bool {
 	_, pathspecs := beforeDashes(c.args)
 	takesNoText := slices.Contains([]string{"add", "stage", "checkout", "restore"}, c.name)
-	return c.stages && (takesNoText || slices.Contains(pathspecs, word)) && strings.ContainsAny(word, "*?[") && word[0] != ':'
+	i := slices.Index(c.args, word)
+	isNoMessage := (c.name == "stash" || c.name == "commit") && !slices.Contains(c.args, "save") && !hasOption(c.args[max(0, i-1):i], "-m", "--message")
+	return c.stages && (takesNoText || isNoMessage || slices.Contains(pathspecs, word)) && strings.ContainsAny(word, "*?[")
 }
 
 // reachedWords returns pathspecs that cover the directories of which the command needs every file.
