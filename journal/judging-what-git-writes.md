@@ -21,5 +21,5 @@ Its arguments can only excuse it: a revert of named commits, `rm`, `mv`, a versi
 
 **What went wrong on the way.** Most writes reach the branch by `WriteBehind`, which at first told nobody, so an append after a reset hid it.
 
-**What is left.** Copying an old file by hand, as with `git show $base:f > f` or `cp`, is the agent's own write. A state that it has once asked for stays allowed until another run changes the file again.
+**What is left.** Copying an old file by hand, as with `cp`, is the agent's own write. A state that it has once asked for stays allowed until another run changes the file again.
 A snapshot or move that drops the repository drops the list. A library's revert that was meant is refused too, and needs `apply`.

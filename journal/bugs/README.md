@@ -696,3 +696,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [More plain git commands failed](more-plain-git-commands-fail.md) | git-answers | fixed |
 | [`git archive` missed new attributes](archive-misses-new-attributes.md) | git-answers | fixed |
 | [`$BRANCHYARD_STALE` was cut in silence](stale-list-is-cut-in-silence.md) | repairs | fixed |
+| [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
+| [A visit to an old commit widened later reads (partly open)](old-visit-widens-later-reads.md) | git | open |

@@ -112,7 +112,7 @@ func (c *call) done() error {
 	if err := c.takeFullIndex(c.current.Load()); err != nil {
 		return err
 	}
-	return errors.Join(c.trackIndexed(), c.acceptStaged())
+	return errors.Join(c.trackIndexed(), c.acceptStaged(), c.noteReturn())
 }
 
 // prepare moves the repository if the command would use a file that is newer in the branch. Its words may then name

@@ -100,6 +100,22 @@ func (c *call) noteHead(current *state) (err error) {
 	return errors.Join(err, errWalk)
 }
 
+// noteReturn forgets a visit to the past once both HEAD and the files are back. What then looks old is the agent's own change.
+func (c *call) noteReturn() error {
+	current := c.current.Load()
+	if c.pastHead == (gitformat.ID{}) {
+		return nil
+	}
+	if _, isPast, err := new(c.newAges(current)).pastOf(c.head()); isPast || err != nil {
+		return err
+	}
+	apart, err := c.headIsApart(current.trunk, true)
+	if !apart && err == nil {
+		c.pastHead = gitformat.ID{}
+	}
+	return err
+}
+
 // readCopied records the paths at which a command puts the past in the index or the files. Whatever it does not change
 // there is thereby the same.
 func (c *call) readCopied(current *state) (err error) {

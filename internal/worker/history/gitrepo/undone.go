@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
 )
 
 // Git can go back in ways of which no call tells: as another program, from its input, or by an index of the agent's own.
@@ -32,8 +35,11 @@ type judgedFile struct {
 	// trunk is the one that the rest is true of, and landed the file at its tip.
 	trunk  *trunk
 	landed gitformat.Node
-	// behind are its states that lack another run's change. Sound are those that the agent has made or asked for.
-	behind, sound map[gitformat.Node]bool
+	// behind are its states from before another run's change, each with the versions that it was built on.
+	behind map[gitformat.Node][]uint64
+	// sound are those that the agent has made or asked for. last is the one that was last judged.
+	sound map[gitformat.Node]bool
+	last  gitformat.Node
 }
 
 // judgeFiles does nothing until the repository has moved.
@@ -74,7 +80,7 @@ func (r *Repository) NoteChange(by branch.FS, path string, replaces bool) error 
 		}
 		f, err := j.review(path)
 		if err == nil {
-			f.writer, f.byGit = name, len(f.behind) > 0 && j.mayGoBack(name, by)
+			f.writer, f.byGit = name, len(f.behind) > 0 && j.mayGoBack(name, by, path)
 		}
 		return err
 	})
@@ -101,19 +107,26 @@ func (r *Repository) restoreUndone(paths []string) error {
 }
 
 // acceptStaged follows a command that may have stored the run's files. Git may write those again as they are now.
+// One that it has reported as a conflict is the agent's to settle.
 func (r *Repository) acceptStaged() error {
 	if len(r.current.Load().superseded) == 0 {
 		return nil
 	}
 	changed, err := r.changedFiles()
-	return errors.Join(err, r.judgeFiles(func(j judgement) error {
+	index, errIndex := r.readStaged(r.current.Load().trunk, gitcall.Index)
+	return errors.Join(err, errIndex, r.judgeFiles(func(j judgement) error {
 		paths, err := j.takenIn(changed, j.firstHead())
 		for i := 0; err == nil && i < len(paths); i++ {
+			if f := j.files[paths[i]]; f != nil && index.inConflict(paths[i]) {
+				f.byGit = false
+			}
 			_, err = j.review(paths[i])
 		}
 		return err
 	}))
 }
+
+func (s staged) inConflict(path string) bool { return len(s[path]) > 0 && s[path][0].Stage > 0 }
 
 // acceptAsked lets git write the files of a commit that the agent has named as a point of the history, where
 // they differ from another's.
@@ -165,13 +178,53 @@ func (j judgement) review(path string) (*judgedFile, error) {
 	switch {
 	case f.sound[left]:
 		f.undone = false
-	case f.byGit && (f.behind[left] || j.isOlder(path, left)):
+	case f.byGit && j.lacksAChange(path, f, left):
 		f.undone = true
 	case !f.undone:
 		f.sound[left], err = true, j.take(pathBytes/4)
 	}
-	f.writer, f.byGit = noWriter, false
+	f.writer, f.byGit, f.last = noWriter, false, left
 	return f, err
+}
+
+// lacksAChange reports whether a state is from before another run's change, which the agent has neither made too
+// nor just given up, as by settling a conflict for its own side.
+func (j judgement) lacksAChange(path string, f *judgedFile, file gitformat.Node) bool {
+	if f.behind[file] == nil {
+		return j.isOlder(path, file)
+	}
+	return slices.ContainsFunc(f.behind[file], func(version uint64) bool {
+		next := slices.IndexFunc(j.trunk.commits, func(c *commit) bool { return c.version > version })
+		if next <= 0 {
+			return true
+		}
+		before, err := j.nodeIn(j.trunk.commits[next-1].id, path)
+		givenUp := f.sound[f.last] && slices.Contains(f.behind[f.last], version) && f.last != before && file != before &&
+			!j.hasChange(f.last, before, f.landed)
+		return err != nil || !givenUp && !j.hasChange(file, before, f.landed)
+	})
+}
+
+// hasChange reports whether a change can be taken out of a file, and put in again.
+func (r *Repository) hasChange(file, before, after gitformat.Node) bool {
+	switch {
+	case before.Mode != after.Mode && file.Mode != after.Mode:
+		return false
+	case before.ID == after.ID || file.ID == after.ID:
+		return true
+	case file.ID == before.ID || file.Mode == 0 || before.Mode == 0:
+		return false
+	}
+	base, errBase := r.readBlob(before.ID)
+	ours, errOurs := r.readBlob(file.ID)
+	theirs, errTheirs := r.readBlob(after.ID)
+	if errors.Join(errBase, errOurs, errTheirs) != nil {
+		return false
+	}
+	byLines := merge.Rule{Kind: merge.Lines}
+	without, comesOut, _ := r.Branch.MergeFiles(byLines, theirs, ours, base)
+	with, goesIn, _ := r.Branch.MergeFiles(byLines, base, without, theirs)
+	return comesOut && goesIn && bytes.Equal(with, ours)
 }
 
 // isOlder reports whether a file is as the trunk had it even before the repository was made.
@@ -209,11 +262,11 @@ func (j judgement) file(path string) (*judgedFile, error) {
 }
 
 // statesBehind returns what a file is in each commit that was left behind before another run changed it.
-func (j judgement) statesBehind(path string) (map[gitformat.Node]bool, error) {
+func (j judgement) statesBehind(path string) (map[gitformat.Node][]uint64, error) {
 	if changed, err := j.takenIn([]string{path}, j.firstHead()); len(changed) == 0 {
 		return nil, err
 	}
-	byVersion, states := map[uint64][]gitformat.ID{}, map[gitformat.Node]bool{}
+	byVersion, states := map[uint64][]gitformat.ID{}, map[gitformat.Node][]uint64{}
 	for id, version := range j.superseded {
 		byVersion[version] = append(byVersion[version], id)
 	}
@@ -226,7 +279,7 @@ func (j judgement) statesBehind(path string) (map[gitformat.Node]bool, error) {
 			}
 			var node gitformat.Node
 			if node, err = j.nodeIn(ids[i], path); err == nil {
-				states[node] = true
+				states[node] = slices.Compact(append(states[node], version))
 			}
 		}
 		if err != nil && !errors.Is(err, storeclient.ErrCollected) && !errors.Is(err, errNoObject) { // nor can git read those

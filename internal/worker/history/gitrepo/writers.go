@@ -69,7 +69,7 @@ func (w *writers) mayBeGit(name string) bool {
 }
 
 // mayGoBack reports whether a program may be taking back what the agent has not asked for.
-func (j judgement) mayGoBack(name string, by branch.FS) bool {
+func (j judgement) mayGoBack(name string, by branch.FS, path string) bool {
 	if by.Words == nil || !j.mayBeGit(name) || !j.has(readyPath) {
 		return false
 	}
@@ -77,6 +77,10 @@ func (j judgement) mayGoBack(name string, by branch.FS) bool {
 	switch command {
 	case "rm", "mv", "bisect", "bisect--helper":
 		return false
+	case "show", "cat-file": // the agent has sent one side of a conflict there
+		if index, _ := j.readStaged(j.trunk, gitcall.Index); index.inConflict(path) {
+			return false
+		}
 	case "apply", "am":
 		return j.exported
 	case "revert":

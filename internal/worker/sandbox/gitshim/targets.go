@@ -48,7 +48,8 @@ func (c *command) comparesHead() bool {
 // one from write-tree only to name the index.
 func (c *command) printsRootID() bool {
 	isFormat := func(word string) bool {
-		return isOption(word) && !strings.HasPrefix(word, "--date") &&
+		starts := func(option string) bool { return strings.HasPrefix(word, option) }
+		return isOption(word) && !slices.ContainsFunc([]string{"--date", "--grep", "-S", "-G"}, starts) &&
 			(strings.Contains(strings.ToLower(word), "%t") || strings.Contains(word, "%(tree"))
 	}
 	return c.name == "write-tree" && !c.nested || (c.history || c.name == "for-each-ref") && slices.ContainsFunc(c.args, isFormat)
