@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -19,10 +18,7 @@ import (
 // A request whose caller has gone is at two gateways, as far apart as the cluster has any. So it outlives any one
 // process, machine or zone, wherever its run is by then. Each of the two replaces the other when that one goes.
 
-const (
-	copyCheckPeriod  = time.Second
-	handOverPatience = time.Second
-)
+const copyCheckPeriod = time.Second
 
 // A keptRequest lets a run start again once its caller has gone.
 type keptRequest struct {
@@ -97,9 +93,7 @@ func (g *gateway) giveCopy(kept *keptRequest, keepers []keeper) bool {
 		}
 		request := dispatch.Kept(kept.request)
 		request.AlsoKeptBy, request.PlacedOn = g.link.Heard().Incarnation, kept.placedOn
-		ctx, cancel := context.WithTimeout(g.lifetime, handOverPatience)
-		defer cancel()
-		if _, err := handOver.Call(ctx, client, request); err != nil {
+		if _, err := handOver.Call(g.lifetime, client, request); err != nil {
 			client.Health.Failed(time.Now())
 			return false
 		}

@@ -29,7 +29,8 @@ type standByKey struct {
 }
 
 // handOver gives a gateway a request that another can keep no longer, or might lose.
-var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_over", From: []string{identity.Gateway}}
+// It has no deadline, since a large one takes as long as the link needs. It fails if the other falls silent.
+var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_over", From: []string{identity.Gateway}, FailFast: true}
 
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {

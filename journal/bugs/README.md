@@ -698,3 +698,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`$BRANCHYARD_STALE` was cut in silence](stale-list-is-cut-in-silence.md) | repairs | fixed |
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
 | [A visit to an old commit widened later reads (partly open)](old-visit-widens-later-reads.md) | git | open |
+| [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |
