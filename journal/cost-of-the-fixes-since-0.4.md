@@ -16,3 +16,18 @@ The commit path's median fell by 13% and the workers' CPU rose by 12%, but both 
 Deleting the timers' slack and the huge pages is the likely cause. No fix was timed alone.
 
 These agents use no git, refresh, check, campaign or image, so those fixes' costs are not in the table. [Cold checks](cold-checks.md) cost far more than anything here.
+
+## With the fixes to memory, stores and health
+
+The same trial again, once nodes counted their bytes, gateways probed each other and every sandbox had an encrypted volume.
+
+| | fd003297 | c543da4e |
+| --- | --- | --- |
+| commit path, commits/s | 15,599; 18,117; 16,294 | 16,114; 13,903; 17,465 |
+| tidewater, commit p99 in ms | 62.3; 21.9; 23.0 | 22.0; 21.8; 21.7 |
+| its CPU for a commit, ms: workers | 28.5; 20.3; 23.9 | 22.7; 21.5; 24.0 |
+| sequencers | 4.06; 2.97; 3.73 | 3.65; 3.55; 4.02 |
+| stores | 5.21; 3.60; 4.82 | 3.53; 3.34; 4.09 |
+| gateways | 1.68; 1.25; 1.48 | 1.16; 1.18; 1.32 |
+
+The host kept the machine waiting during 0.4's first and third runs, and the other's second. So this shows no large cost, and could hide one of a fifth.
