@@ -98,7 +98,7 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	}
 	l, c := b.link, &command{}
 	streams := [2]*stream{b.newStream(l, c, false), b.newStream(l, c, true)}
-	pipes, err := sandbox.OpenPipes(request.HasInput, 0, streams[0], streams[1])
+	pipes, err := sandbox.OpenPipes(l.tenant, request.HasInput, 0, streams[0], streams[1])
 	if err != nil {
 		return fmt.Errorf("the worker cannot open the command's streams: %w", err)
 	}

@@ -26,9 +26,10 @@ type Run = func(context.Context, *sandbox.Command) (sandbox.Result, error)
 
 // A link is the connection to one supervisor. A run has another after each sandbox that it loses.
 type link struct {
-	open *lifecycle.Open
-	log  [2]io.Writer // the run's standard output and error
-	conn *poller.Conn
+	tenant string
+	open   *lifecycle.Open
+	log    [2]io.Writer // the run's standard output and error
+	conn   *poller.Conn
 	// stop ends the sandbox.
 	stop func()
 	// ctx ends when the supervisor does.
@@ -72,7 +73,7 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 				typedCalls(conn)
 				return
 			}
-			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*poller.Conn), stop: stop}
+			l := &link{tenant: command.Tenant, open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*poller.Conn), stop: stop}
 			l.restarted, current = restarted, l
 			closed.Store(b.serve(ctx, l))
 		}

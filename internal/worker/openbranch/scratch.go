@@ -150,7 +150,7 @@ var errNoRoom = errors.New("it could not run to its end")
 // runOwn runs one of the binary's own commands in the sandbox. The lock is not held.
 func (b *Branch) runOwn(l *link, stdout io.Writer, arguments ...string) error {
 	var complaint []byte
-	pipes, err := sandbox.OpenPipes(false, limits.SnapshotBytes,
+	pipes, err := sandbox.OpenPipes(l.tenant, false, limits.SnapshotBytes,
 		writerFunc(func(data []byte) { _, _ = stdout.Write(data) }), // its reader may have gone
 		writerFunc(func(data []byte) {
 			complaint = append(complaint, data[:min(len(data), maxComplaint-len(complaint))]...)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/base/poller"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -19,6 +20,7 @@ type output struct {
 	ended func()
 	// drained counts the bytes that drain has copied. The first expected of them are no part of a flood.
 	drained, expected int
+	tenant            string
 
 	// mutex is held from each read to its write, so that whoever takes it finds every byte in the pipe or passed on.
 	mutex sync.Mutex
@@ -30,8 +32,24 @@ var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
 
 type outputBuffer [64 << 10]byte
 
-// floodRest follows each read once a pipe has carried more than a run keeps. The worker's time has no tenant's weight.
-const floodRest = 2 * time.Millisecond
+// A pipe that has carried more than a run keeps is a flood. The worker's time has no tenant's weight, so a rest follows
+// each read. A tenant may have one flood at the full pace for each coresPerFlood, and any more share that.
+const coresPerFlood, shortestFloodRest = 4, 2 * time.Millisecond
+
+var (
+	floodsAtOnce = max(goruntime.Cores/coresPerFlood, 1)
+	floodRest    = shortestFloodRest * time.Duration(max(coresPerFlood/goruntime.Cores, 1))
+)
+
+var restingFloods sync.Map // of chan struct{}, by tenant
+
+func restInFlood(tenant string) {
+	known, _ := restingFloods.LoadOrStore(tenant, make(chan struct{}, floodsAtOnce))
+	resting := known.(chan struct{})
+	resting <- struct{}{}
+	time.Sleep(floodRest)
+	<-resting
+}
 
 // start takes over the pipe, which must not block.
 func (o *output) start(pipe int) error {
@@ -52,7 +70,7 @@ func (o *output) drain() {
 			return
 		}
 		if o.drained += count; o.drained > o.expected+limits.OutputSize {
-			time.Sleep(floodRest)
+			restInFlood(o.tenant)
 		}
 	}
 }

@@ -3,8 +3,10 @@ package sandbox
 import (
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestCatchingUpTakesAllThatThePipeHoldsAndDoesNotWait(t *testing.T) {
@@ -27,5 +29,18 @@ func TestCatchingUpTakesAllThatThePipeHoldsAndDoesNotWait(t *testing.T) {
 	output.catchUp()
 	if got.String() != want {
 		t.Fatalf("it passed on %d of %d bytes", got.Len(), len(want))
+	}
+}
+
+func TestATenantsFloodsShareOnePace(t *testing.T) {
+	const turns = 50
+	var floods sync.WaitGroup
+	start := time.Now()
+	for range turns * floodsAtOnce {
+		floods.Go(func() { restInFlood(t.Name()) })
+	}
+	floods.Wait()
+	if took := time.Since(start); took < turns*floodRest {
+		t.Fatalf("%d pipes were each read within %v", turns*floodsAtOnce, took)
 	}
 }

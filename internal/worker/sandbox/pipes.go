@@ -20,8 +20,8 @@ type Pipes struct {
 
 // OpenPipes returns pipes whose output goes to the writers. The caller must call Send, and then Close.
 // expected is how many bytes of standard output the worker itself wants, and so reads without a rest.
-func OpenPipes(withInput bool, expected int, stdout, stderr io.Writer) (*Pipes, error) {
-	p := &Pipes{}
+func OpenPipes(tenant string, withInput bool, expected int, stdout, stderr io.Writer) (*Pipes, error) {
+	p := &Pipes{streams: streams{tenant: tenant}}
 	if withInput {
 		fd, err := p.addPipe(1)
 		if err != nil {

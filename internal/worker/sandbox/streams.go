@@ -14,6 +14,7 @@ import (
 
 // streams carries a command's standard input, output and error through pipes.
 type streams struct {
+	tenant string
 	// remote are the program's ends, which the caller must close.
 	remote  []int
 	local   []*os.File
@@ -22,7 +23,7 @@ type streams struct {
 }
 
 func openStreams(command *Command, initPID int) (*streams, error) {
-	s := &streams{}
+	s := &streams{tenant: command.Tenant}
 	stdout, stderr := &output{to: command.Stdout}, &output{to: command.Stderr}
 	if err := errors.Join(s.addInput(command.Stdin, initPID), s.addOutput(stdout), s.addOutput(stderr)); err != nil {
 		confine.CloseAll(s.remote...)
@@ -68,7 +69,7 @@ func (s *streams) addOutput(o *output) error {
 	if err != nil {
 		return err
 	}
-	s.outputs = append(s.outputs, o)
+	o.tenant, s.outputs = s.tenant, append(s.outputs, o)
 	return o.start(fd)
 }
 
