@@ -58,6 +58,16 @@ type commitPage struct {
 	seen, bytes int
 	// The log has no more: it has passed the request's version or time.
 	ended bool
+	// It ends at batchBytes.
+	short bool
+}
+
+// makeRoom settles for a short page rather than wait behind large reads, whose clients may have stalled.
+func (p *commitPage) makeRoom(ctx context.Context) error {
+	if p.short = accountOf(ctx).hold(forLargeReads, commitPageBytes) != nil; p.short {
+		return makeRoom(ctx, batchBytes)
+	}
+	return nil
 }
 
 // wants judges the next older commit.
@@ -74,7 +84,8 @@ func (p *commitPage) add(commit *api.Commit) {
 
 func (p *commitPage) full() bool {
 	return p.ended || len(p.Commits) >= int(min(cmp.Or(p.request.Limit, defaultListLimit), maxLogLimit)) ||
-		p.bytes >= commitPageBytes || p.seen > 0 && !p.deadline.IsZero() && time.Now().After(p.deadline)
+		p.bytes >= commitPageBytes || p.short && p.bytes >= batchBytes ||
+		p.seen > 0 && !p.deadline.IsZero() && time.Now().After(p.deadline)
 }
 
 func (p *commitPage) list() *api.CommitList {
@@ -101,12 +112,13 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 			return nil, err
 		}
 	}
-	if err := makeRoom(ctx, commitPageBytes); err != nil {
+	page := &commitPage{request: request}
+	if err := page.makeRoom(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	page := &commitPage{request: request, deadline: time.Now().Add(scanPatience)}
+	page.deadline = time.Now().Add(scanPatience)
 	if path != "" && v.caller.rules.CanRead(path) {
 		entries, err := lookup(ctx, v.Snapshot, []string{path}, false)
 		if err != nil {

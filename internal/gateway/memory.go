@@ -21,6 +21,7 @@ type use int
 
 const (
 	forRequests   use = iota // from their first byte until they are answered
+	forStreams               // the latest message from a client that sends many. Requests last too long to share with these
 	forTransfers             // transferBytes each
 	forReads                 // of up to batchBytes
 	forLargeReads            // all others
@@ -41,7 +42,7 @@ type pools [uses]*budget.Pool
 // newPools leaves room for the copies that decoding, encoding and compressing make.
 func newPools(memory int64) *pools {
 	return &pools{
-		forRequests: budget.New(memory / 8), forTransfers: budget.New(memory / 4),
+		forRequests: budget.New(memory / 8), forStreams: budget.New(memory / 16), forTransfers: budget.New(memory / 4),
 		forReads: budget.New(memory / 32), forLargeReads: budget.New(memory / 16), forAnswers: budget.New(memory / 32),
 	}
 }

@@ -18,7 +18,7 @@ func metered(p *pools, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, a := withAccount(r.Context(), p, callerOf(r.Context()).owner())
 		defer a.release(forRequests)
-		body := &meteredBody{ReadCloser: r.Body, account: a, announced: r.ContentLength, inflation: 1}
+		body := &meteredBody{ReadCloser: r.Body, account: a, use: forRequests, announced: r.ContentLength, inflation: 1}
 		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 			if r.Header.Get(header) == "gzip" {
 				body.inflation = mostInflation
@@ -35,6 +35,7 @@ type bodyKey struct{}
 type meteredBody struct {
 	io.ReadCloser
 	account                    *account
+	use                        use
 	announced, read, inflation int64
 }
 
@@ -43,7 +44,7 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	b.read += int64(n)
 	if n == 0 {
 		return 0, err
-	} else if err := b.account.hold(forRequests, min(max(min(b.announced, codec.MaxMessage), b.read)*b.inflation, codec.MaxMessage)); err != nil {
+	} else if err := b.account.hold(b.use, min(max(min(b.announced, codec.MaxMessage), b.read)*b.inflation, codec.MaxMessage)); err != nil {
 		// Some clients read no answer until they have sent it all.
 		_, _ = io.CopyN(io.Discard, b.ReadCloser, min(b.announced, codec.MaxMessage))
 		return 0, err
@@ -54,7 +55,7 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 // decoded counts a message at its true size.
 func (b *meteredBody) decoded(size int) error {
 	b.announced, b.read = 0, 0
-	return b.account.hold(forRequests, int64(size))
+	return b.account.hold(b.use, int64(size))
 }
 
 func sizeOf(message any) int { return message.(interface{ SizeVT() int }).SizeVT() }
@@ -77,7 +78,11 @@ func (meter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (meter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return next(ctx, meteredStream{conn, ctx.Value(bodyKey{}).(*meteredBody)})
+		body := ctx.Value(bodyKey{}).(*meteredBody)
+		if conn.Spec().StreamType&connect.StreamTypeClient != 0 {
+			body.use = forStreams
+		}
+		return next(ctx, meteredStream{conn, body})
 	}
 }
 

@@ -39,7 +39,7 @@ func (g *gateway) logDirectory(ctx context.Context, v view, dir string, empty *c
 	results := make(chan result, 2)
 	start := func(fill func(*commitPage) error) {
 		go func() {
-			page := &commitPage{request: empty.request, deadline: empty.deadline}
+			page := &commitPage{request: empty.request, deadline: empty.deadline, short: empty.short}
 			err := fill(page)
 			results <- result{page, err}
 		}()

@@ -51,12 +51,12 @@ func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *
 var errPageFull = errors.New("the page is full")
 
 func (g *gateway) commitsAfter(ctx context.Context, who *caller, after uint64, path string) (*commitPage, error) {
-	if err := makeRoom(ctx, commitPageBytes); err != nil {
+	page := &commitPage{request: &api.LogRequest{Limit: maxLogLimit}}
+	if err := page.makeRoom(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	page := &commitPage{request: &api.LogRequest{Limit: maxLogLimit}}
 	page.Next = min(who.position.Head, after+keys.HistoryBlock)
 	err := g.commits(ctx, who, after+1, page.Next, path, func(commit *api.Commit) error {
 		if page.add(commit); page.full() {

@@ -5,3 +5,5 @@
 - **Cause.** The changes were made on the agent's fork, and the leader held only the fork of the attempt that applied them.
 - **Fix.** The run pins the agent's fork, and its receipt names the oldest version that its kept changes need. See [holding-versions](../holding-versions.md).
 - **Test.** [faults/store/auto-apply-loses-its-fork-under-retain.sh](../../faults/store/auto-apply-loses-its-fork-under-retain.sh), and `TestNothingInUseIsCollected`.
+
+The script's agent once slept for 20 s, in which a busy machine did not land the 60 commits. It now sleeps until they have landed.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/sequencer/health"
@@ -11,13 +12,14 @@ import (
 //
 // A store pulls the log and its copies, so it makes progress even if no call gets in. The workers and gateways are the
 // witnesses of that. No move ends until most of them have reached the shard's new stores, and one that most cannot is stalled.
+// Nor does a move end while most of either role have not, since neither can do the other's work.
 
 // unreachedAfter outlasts a store's lease, so that one which is down is not called stalled.
 const unreachedAfter = otherLease + 2*time.Second
 
 type storeReach struct {
 	since   uint64 // a configuration that has the store up
-	doubted bool   // by half the witnesses or more
+	doubted bool   // by half the witnesses or more, or by most of one role
 	refuted time.Duration
 }
 
@@ -32,26 +34,28 @@ func (nm *nodeManager) watchStoreReach(elapsed time.Duration, stalled map[string
 			stores[node.Name] = reach
 		}
 	}
-	var witnesses []*pb.Heartbeat
-	unreached := map[string]int{}
+	witnesses, all := map[string][]*pb.Heartbeat{}, 0 // by role
 	for _, node := range config.Nodes {
 		// One that reaches no store at all is itself cut off.
 		if beat := nm.members[node.Name].heartbeat; !node.Lost && beat.GetUnreachedEpoch() > 0 && len(beat.UnreachedStores) < len(stores) {
-			witnesses = append(witnesses, beat)
-			for _, name := range beat.UnreachedStores {
-				unreached[name]++
-			}
+			witnesses[node.Role], all = append(witnesses[node.Role], beat), all+1
 		}
 	}
 	for name, reach := range stores {
-		unaware := 0
-		for _, beat := range witnesses {
-			if beat.UnreachedEpoch < reach.since {
-				unaware++
+		unreached, doubts, byRole := 0, 0, false
+		for _, beats := range witnesses {
+			own := 0
+			for _, beat := range beats {
+				if slices.Contains(beat.UnreachedStores, name) {
+					unreached, own = unreached+1, own+1
+				} else if beat.UnreachedEpoch < reach.since {
+					own++
+				}
 			}
+			doubts, byRole = doubts+own, byRole || 2*own > len(beats)
 		}
-		reach.doubted = len(witnesses) > 0 && 2*(unreached[name]+unaware) >= len(witnesses)
-		if reach.refuted += elapsed; 2*unreached[name] <= len(witnesses) {
+		reach.doubted = byRole || all > 0 && 2*doubts >= all
+		if reach.refuted += elapsed; 2*unreached <= all {
 			reach.refuted = 0
 		} else if reach.refuted >= unreachedAfter {
 			stalled[name] = health.Observation{Problem: "most workers and gateways cannot reach it", Lasted: reach.refuted}

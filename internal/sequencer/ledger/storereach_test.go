@@ -28,3 +28,16 @@ func TestShardsStayOnStoresThatOthersReach(t *testing.T) {
 		same(t, c.stalled()+" "+c.layout(), step.want)
 	}
 }
+
+func TestGatewaysDoNotOutvoteTheWorkersOnAStore(t *testing.T) {
+	c := withStores(t, 3)
+	worker, first, second := c.boot("worker", roleWorker, 31), c.boot("first", roleGateway, 32), c.boot("second", roleGateway, 33)
+	worker.UnreachedEpoch, first.UnreachedEpoch, second.UnreachedEpoch = math.MaxUint64, math.MaxUint64, math.MaxUint64
+	worker.UnreachedStores = []string{"s4"}
+	c.boot("s4", roleStore, 14)
+	c.follow(time.Minute)
+	same(t, c.layout(), "map[s1:12 s2:12 s3:12] 4")
+	worker.UnreachedStores = nil
+	c.follow(time.Minute)
+	same(t, c.layout(), "map[s1:9 s2:9 s3:9 s4:9] 0")
+}
