@@ -699,3 +699,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
 | [A visit to an old commit widened later reads (partly open)](old-visit-widens-later-reads.md) | git | open |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |
+| [Shards moved to stores that no worker reached](shards-move-beyond-the-workers.md) | health | fixed |
+| [A few open pagers stopped `log`](stalled-readers-stop-the-log.md) | load | fixed |
+| [A full gateway broke a whole pipeline](full-gateway-breaks-a-pipeline.md) | load | fixed |
+| [Two full stores keep a failed import](two-full-stores-keep-a-failed-import.md) | store | open |
