@@ -29,7 +29,7 @@ In the ledger's tests, with all of a tenant's 30 commits a second parked behind 
 | a sixth, while nothing else lands | does not yield | the same |
 | a second, of a run that has never reached its end, while nothing else lands | does not yield | the same. The rule of 0.3 covered it |
 
-The last two remain a known issue. The load model's reports are the same byte for byte with and without the rule:
+The last two were [fixed later](bugs/hung-holder-stops-another-tenant.md). The load model's reports are the same byte for byte with and without the rule:
 
 | mix | p99 of added wait, s |
 | --- | ---: |

@@ -62,9 +62,8 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		w.live.Done()
 	}
 	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
-	w.queue.add(queued)
 	lease := w.link.Leased()
-	w.admission.Offer(&admission.Offer{
+	queued.offer = &admission.Offer{
 		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Restart: request.Restart,
 		Background: request.Background, Bytes: request.SizeVT(),
 		Command: xxhash.Sum64String(strings.Join(request.Spec.GetCommand(), "\x00")),
@@ -98,7 +97,9 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 				end(result, answered)
 			})
 		},
-	})
+	}
+	w.queue.add(queued)
+	w.admission.Offer(queued.offer)
 }
 
 func (w *worker) needsSandbox(request *pb.Execute) bool {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
@@ -32,6 +33,7 @@ const killsAtOnce = 256
 // A queuedRun is a request that has been neither accepted nor answered.
 type queuedRun struct {
 	request *pb.Execute
+	offer   *admission.Offer
 	offered time.Time
 	answer  func(*pb.Executed)
 
@@ -128,6 +130,11 @@ func (w *worker) queued(ctx context.Context, request *pb.Queued) (*api.RunList, 
 	if !request.Kill && !request.Withdraw {
 		return w.describeQueued(runs, int(request.Limit)), nil
 	}
+	offers := make([]*admission.Offer, len(runs))
+	for i, run := range runs {
+		offers[i] = run.offer
+	}
+	w.admission.Withdraw(offers...)
 	var kills errgroup.Group
 	kills.SetLimit(killsAtOnce)
 	for _, run := range runs {

@@ -703,3 +703,13 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A few open pagers stopped `log`](stalled-readers-stop-the-log.md) | load | fixed |
 | [A full gateway broke a whole pipeline](full-gateway-breaks-a-pipeline.md) | load | fixed |
 | [Two full stores keep a failed import](two-full-stores-keep-a-failed-import.md) | store | open |
+| [A hung holder stopped another tenant](hung-holder-stops-another-tenant.md) | other | fixed |
+| [Following the advice `--reserve` got runs killed](advised-reserve-is-killed.md) | reservations | fixed |
+| [A build that had ended starved other tenants](ended-run-starves-other-tenants.md) | shares | fixed |
+| [A conflict freed the slot of a live sandbox](conflict-frees-the-slot-of-a-live-sandbox.md) | shares | fixed |
+| [A sixth attempt never got a sandbox](sixth-attempt-never-gets-a-sandbox.md) | shares | fixed |
+| [An idle tenant throttled another](idle-tenant-throttles-another.md) | shares | fixed |
+| [Killed runs stayed in line](killed-runs-stay-in-line.md) | shares | fixed |
+| [Runs that waited for a lost shard filled the worker](lost-shard-fills-the-worker.md) | shares | fixed |
+| [`--reserve` missed files made while the run waited](reserve-misses-files-made-while-waiting.md) | shares | fixed |
+| [Sleepers that nearly fill the memory keep out a small run](sleepers-keep-out-a-small-run.md) | other | fixed |

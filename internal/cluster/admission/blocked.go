@@ -9,6 +9,12 @@ func (t *Ticket) Blocked() { t.update(func() { t.blocked++ }) }
 // Unblocked follows Blocked.
 func (t *Ticket) Unblocked() { t.update(func() { t.blocked-- }) }
 
+// StepAside lets others have the place of a blocked run that cannot be stopped, until back is called. Its memory still counts.
+func (t *Ticket) StepAside() (back func()) {
+	t.update(func() { t.aside++ })
+	return func() { t.update(func() { t.aside-- }) }
+}
+
 // PlaceWanted reports whether some run waits for a place of this one's kind, or for memory.
 func (t *Ticket) PlaceWanted() bool {
 	c := t.controller

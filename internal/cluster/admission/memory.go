@@ -6,6 +6,7 @@ import "math"
 //
 // A run does not say how much memory it will need. So each claims what its tenant's runs have lately needed, and a run
 // starts only if its claim fits. As in a pool, the last part is kept for tenants that claim less than their parts.
+// A run that has far outlasted those that ended is not like them, and claims what it holds.
 // A wrong estimate ends in an eviction: see package cgroup.
 
 const (
@@ -22,6 +23,8 @@ const (
 	smallBytes = 32 << 20
 	// It is taken to be like the last one for this long.
 	knownTicks = 5 * memoryTicks
+	// A run that has stopped growing is settled once it has lasted this many times as long as those that ended.
+	settledRatio = 2
 )
 
 type memory struct {
@@ -30,6 +33,7 @@ type memory struct {
 	// most, unless zero, bounds the total, in which a run's last sample may stand for memory that is free again.
 	most    float64
 	claimed float64
+	guessed float64 // of that, what runs which have stopped growing do not hold
 	// kept is for the tenant that has waited longest for its only sandbox. Those above their parts leave it free.
 	kept   float64
 	scarce bool
@@ -38,11 +42,11 @@ type memory struct {
 
 // A memoryAccount is about one tenant's sandboxes.
 type memoryAccount struct {
-	all, grown sizes
-	claimed    float64
-	// usual is the mean peak of those that have ended, as of a tick.
-	usual       float64
-	asOf, ended int
+	all, grown, settled sizes
+	claimed, guessed    float64
+	// usual is the mean peak of those that have ended, as of a tick. byteTicks is their mean of peak times length.
+	usual, byteTicks float64
+	asOf, ended      int
 	// last is the peak of the latest that has ended, at a tick.
 	last   float64
 	lastAt int
@@ -53,10 +57,13 @@ type sizes struct{ count, bytes float64 }
 
 func (s sizes) mean() float64 { return s.bytes / max(s.count, 1) }
 
+// lack returns by how much they fall short of some size each.
+func (s sizes) lack(each float64) float64 { return max(s.count*each-s.bytes, 0) }
+
 // A footprint is one sandbox's memory.
 type footprint struct {
-	measured, grown bool
-	bytes, peak     float64
+	measured, grown, settled bool
+	bytes, peak              float64
 }
 
 func (m *memoryAccount) add(f footprint, sign float64) {
@@ -65,6 +72,9 @@ func (m *memoryAccount) add(f footprint, sign float64) {
 	}
 	if f.grown {
 		m.grown = sizes{m.grown.count + sign, m.grown.bytes + sign*f.bytes}
+	}
+	if f.settled {
+		m.settled = sizes{m.settled.count + sign, m.settled.bytes + sign*f.bytes}
 	}
 }
 
@@ -108,7 +118,7 @@ func (t *Ticket) hold(bytes float64, grown bool) {
 		return
 	}
 	t.line.memory.add(*f, -1)
-	*f = footprint{measured: true, grown: f.grown || grown, bytes: bytes, peak: max(f.peak, bytes)}
+	*f = footprint{measured: true, grown: f.grown || grown, settled: f.settled, bytes: bytes, peak: max(f.peak, bytes)}
 	t.line.memory.add(*f, 1)
 	c.updateClaim(t.line)
 }
@@ -120,15 +130,39 @@ func (t *Ticket) releaseMemory() {
 	m.ended++
 	m.fade(c.ticks)
 	average(&m.usual, t.footprint.peak, m.ended)
+	average(&m.byteTicks, t.footprint.peak*float64(c.ticks-t.placedAt), m.ended)
 	m.last, m.lastAt, t.footprint = t.footprint.peak, c.ticks, footprint{}
 	c.updateClaim(t.line)
 }
 
 func (m *memoryAccount) fade(now int) {
 	if now != m.asOf {
-		m.usual, m.asOf = m.usual*math.Exp(float64(m.asOf-now)/memoryTicks), now
+		kept := math.Exp(float64(m.asOf-now) / memoryTicks)
+		m.usual, m.byteTicks, m.asOf = m.usual*kept, m.byteTicks*kept, now
 	}
 }
+
+// settle finds the runs that have outlasted those that ended, of which the larger count for more. It is called at each tick.
+func (c *Controller) settle(l *line) {
+	m := &l.memory
+	if m.usual <= m.grown.mean() || m.settled.count == m.grown.count {
+		return
+	}
+	for e := l.queues[sandboxes].running.Front(); e != nil; e = e.Next() {
+		t := e.Value.(*Ticket)
+		if float64(c.ticks-t.placedAt)*m.usual <= settledRatio*m.byteTicks {
+			return
+		}
+		if f := &t.footprint; f.grown && !f.settled {
+			m.add(*f, -1)
+			f.settled = true
+			m.add(*f, 1)
+		}
+	}
+}
+
+// expected returns what so many of a tenant's sandboxes would hold, if those that are not settled came to some size each.
+func (m *memoryAccount) expected(runs, each float64) float64 { return runs*each - m.settled.lack(each) }
 
 func (c *Controller) expectedBytes(l *line) float64 {
 	l.memory.fade(c.ticks)
@@ -143,13 +177,22 @@ func (c *Controller) claim(l *line, more int) float64 {
 		each = max(each, l.memory.last)
 	}
 	unknown := max(runs-l.memory.grown.count-q.ends.at(c.ticks)*usualTicks, 0)
-	return runs*each + unknown*max(unknownBytes-each, 0)
+	return max(l.memory.expected(runs, each), runs*max(l.memory.grown.mean(), l.memory.all.mean())) + unknown*max(unknownBytes-each, 0)
 }
 
 func (c *Controller) updateClaim(l *line) {
-	claimed := c.claim(l, 0)
-	c.memory.claimed += claimed - l.memory.claimed
-	l.memory.claimed = claimed
+	m, each := &l.memory, c.expectedBytes(l)
+	claimed, guessed := c.claim(l, 0), max(m.grown.lack(each)-m.settled.lack(each), 0)
+	c.memory.claimed += claimed - m.claimed
+	c.memory.guessed += guessed - m.guessed
+	m.claimed, m.guessed = claimed, guessed
+}
+
+// claimedByOthers returns what counts against a tenant. An estimate may rise far past the memory after its runs have started,
+// so guesses take none of the part that is kept for tenants below theirs.
+func (c *Controller) claimedByOthers(l *line) float64 {
+	claimed, guessed := c.memory.claimed-l.memory.claimed, c.memory.guessed-l.memory.guessed
+	return max(claimed-guessed, min(claimed, memoryCapacity*c.memory.total))
 }
 
 func (c *Controller) hasMemory(q *queue) bool {
@@ -157,7 +200,7 @@ func (c *Controller) hasMemory(q *queue) bool {
 		return true
 	}
 	l := q.line
-	needed := c.memory.claimed - l.memory.claimed + c.claim(l, 1)
+	needed := c.claimedByOthers(l) + c.claim(l, 1)
 	if q.placed == 0 {
 		return needed <= memoryLimit*c.memory.total || c.firstMayOverdraw(q)
 	}
@@ -222,7 +265,7 @@ func (c *Controller) fitsBesideSleepers(q *queue) (fits, last bool) {
 		return false, false
 	}
 	next := max(min(c.expectedBytes(q.line), (memoryLimit-memoryCapacity)*total), m.usual)
-	taken := c.memory.claimed - m.claimed + max(m.all.bytes, float64(q.placed)*m.usual)
+	taken := c.claimedByOthers(q.line) + max(m.all.bytes, m.expected(float64(q.placed), m.usual))
 	return taken+next <= memoryLimit*total, taken > memoryCapacity*total
 }
 
@@ -231,7 +274,7 @@ func (c *Controller) fitsBesideSleepers(q *queue) (fits, last bool) {
 // It is taken to be as large as the runs that have ended, so an eviction is not soon repeated.
 func (c *Controller) newestMayBeTheSender(q *queue) bool {
 	m := &q.line.memory
-	if !q.extras.untried || c.memory.claimed-m.claimed+m.all.bytes+m.usual > evictionPart*c.memory.total {
+	if !q.extras.untried || c.claimedByOthers(q.line)+m.all.bytes+m.usual > evictionPart*c.memory.total {
 		return false
 	}
 	command := q.newestCommand()

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -165,6 +166,26 @@ func TestTenantsShareTheRoomForInput(t *testing.T) {
 		}
 		if m.lines[tenant].bytes != 8*megabyte>>i {
 			t.Errorf("the %s tenant holds %d bytes", tenant, m.lines[tenant].bytes)
+		}
+	}
+}
+
+func TestALargeRunThatHasEndedKeepsNoSmallOnesOut(t *testing.T) {
+	for _, c := range []struct {
+		next   string
+		weight uint32
+		build  time.Duration
+		runs   int
+	}{{"blue", 1, time.Minute, 40}, {"blue", 1000, time.Second, 40}, {"red", 1, time.Second, 1}} {
+		m, sizes := computingModel(), map[string]int64{"red": megabyte, "blue": megabyte}
+		m.SetWeight("red", c.weight)
+		m.offerAs(Offer{Tenant: "red", Sandbox: true}, 31, 0)
+		m.pass(c.build, sizes)
+		m.queue[0].ticket.Holds(1500*megabyte, true)
+		m.endOldest()
+		m.offerAs(Offer{Tenant: c.next, Sandbox: true}, c.runs, 0)
+		if m.pass(2*time.Second, sizes); len(m.queue) != 30+c.runs {
+			t.Errorf("%+v: %d started", c, len(m.queue)-30)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package admission
 
-import "container/list"
+import (
+	"container/list"
+
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
+)
 
 // Ready work
 //
@@ -50,20 +54,49 @@ func (c *Controller) wantsRun(q *queue) bool {
 }
 
 // refill gives a tenant whose runs sleep its starts for one tick. They settle at the rate at which its runs end, with a
-// queue of twice the usual length. Its weight's part of the cores is the least rate to begin from.
-func (c *Controller) refill(q *queue) {
+// queue of twice the usual length. Its part of the cores, with what others leave, is the least rate to begin from.
+func (c *Controller) refill(q *queue, cores fairqueue.Division) {
 	if !q.sleeps() {
 		q.tokens = 0
 		return
 	}
+	// With a short queue, starts exceed the rate. They may fill the cores that others leave, but not overshoot those.
+	const overshoot = 1.5
 	part := float64(c.cores) * q.line.weight / c.weight
+	if c.waitsBesideIdleCores(q) {
+		part = max(part, cores.Gives(fairqueue.Claim{Want: float64(c.cores), Weight: q.line.weight})/overshoot)
+	}
 	rate := max(q.ends.at(c.ticks), part*float64(TickInterval)/float64(q.usualCPU+q.usualWork))
 	length := float64(c.excess(q)) / max(rate*queueTicks, 1)
 	starts := 0.0
 	if length < 2 {
-		starts = rate * (1 + (1-length)/2)
+		starts = rate * (1 + (1-length)*(overshoot-1))
 	}
 	q.tokens = min(max(q.tokens, -1)+starts, 2*starts)
+}
+
+// waitsBesideIdleCores reports whether cores are measured to be free, since what others want is only an estimate.
+// That measure is a moving mean, so it says nothing of a backlog that is younger than its span.
+func (c *Controller) waitsBesideIdleCores(q *queue) bool {
+	return !c.coresAreScarce() && q.waited(c.progress) > 1/gain
+}
+
+// divideCores divides the cores among the tenants by what each wants. It is called at each tick.
+func (c *Controller) divideCores() fairqueue.Division {
+	claims := make([]fairqueue.Claim, len(c.active))
+	for i, l := range c.active {
+		claims[i] = fairqueue.Claim{Want: c.coresWanted(&l.queues[inline]) + c.coresWanted(&l.queues[sandboxes]), Weight: l.weight}
+	}
+	return fairqueue.Divide(float64(c.cores), claims)
+}
+
+// coresWanted returns all of them for a queue whose runs wait though they have room. Any other wants what its runs use now,
+// or what those that it has lately started will use when they wake.
+func (c *Controller) coresWanted(q *queue) float64 {
+	if q.len() > 0 && c.hasRoom(q) {
+		return float64(c.cores)
+	}
+	return max(float64(q.computing), q.starts.at(c.ticks)*float64(q.usualCPU+q.usualWork)/float64(TickInterval))
 }
 
 // mayPlace reports whether an attempt may begin.

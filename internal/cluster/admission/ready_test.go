@@ -126,3 +126,23 @@ func TestARunCanComeToNeedASandbox(t *testing.T) {
 		t.Errorf("placed %v: %+v", placed, load)
 	}
 }
+
+func TestSleepersStartOnTheCoresThatAnIdleTenantLeaves(t *testing.T) {
+	m := computingModel()
+	m.SetWeight("big", 100)
+	m.offerAs(Offer{Tenant: "big", Sandbox: true}, 1, 0)
+	q := &m.line("small").queues[sandboxes]
+	q.sleep, q.usualCPU = usualTicks, 100*time.Millisecond
+	m.offerAs(Offer{Tenant: "small", Sandbox: true}, 100, 0)
+	asleep := 0
+	for range 4 * time.Second / TickInterval {
+		m.Tick()
+		for ; m.ticks > backlogTicks && asleep < len(m.queue); asleep++ {
+			m.queue[asleep].ticket.Computing(0)
+			m.queue[asleep].ticket.Idle()
+		}
+	}
+	if started := m.started("small"); started < 50 || started > 80 {
+		t.Errorf("%d started in 4 s, in which the cores could serve 80", started)
+	}
+}

@@ -104,9 +104,9 @@ func (t *Ticket) suspendSamples(resume func()) bool {
 	return true
 }
 
-func (c *Controller) isScarce() bool {
-	return c.memory.scarce || c.busyCores > scarceCores*float64(c.cores)
-}
+func (c *Controller) isScarce() bool { return c.memory.scarce || c.coresAreScarce() }
+
+func (c *Controller) coresAreScarce() bool { return c.busyCores > scarceCores*float64(c.cores) }
 
 // resumeSamples is called at each tick.
 func (c *Controller) resumeSamples(q *queue) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/check/known"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // A hang is a holder that never ends, with all of a busy tenant's commits parked behind it.
@@ -55,7 +55,40 @@ func TestAHolderThatStopsATenantYieldsOnceItIsOverdue(t *testing.T) {
 	}
 }
 
-func TestKnownAHungHolderStopsAnotherTenant(t *testing.T) {
-	known.Issue(t, hang{aborts: 1}.yieldsWithin(t, 11), "a run that has never reached its end, while nothing else lands")
-	known.Issue(t, hang{aborts: 5}.yieldsWithin(t, 11), "a sixth attempt, while nothing else lands")
+func TestAHungHolderYieldsThoughNothingElseLands(t *testing.T) {
+	for _, h := range []hang{{aborts: 1}, {aborts: 5}} {
+		if h.yieldsWithin(t, 9) || !h.yieldsWithin(t, 11) {
+			t.Errorf("%+v did not yield after just a window", h)
+		}
+		if h.earlier = 7 * time.Second; h.yieldsWithin(t, 12) {
+			t.Errorf("%+v yielded within twice the time of its earlier attempts", h)
+		}
+	}
+}
+
+func TestARunThatReservesAFewFilesIsKilledOnlyForAShareThatIsLacking(t *testing.T) {
+	setUp := func() (c *cluster, holder *agent, parked *answer) {
+		c = settled(t)
+		c.setTenant(&api.Tenant{Name: "other"})
+		holder = c.startAs("other", "holder").holding(nil, files("a", "b", "c"))
+		for _, path := range []string{"a", "b", "c"} {
+			parked = c.start(path).submit(nil, put(path)).waits()
+		}
+		return c, holder, parked
+	}
+
+	c, holder, _ := setUp()
+	c.pass(9 * time.Second)
+	holder.submit(nil).commits()
+
+	c, _, parked := setUp()
+	c.flow(2, map[string]int{"other": 5})
+	same(t, c.reason("holder"), api.ReasonFairness)
+	parked.commits()
+
+	c, holder, _ = setUp()
+	c.pass(11 * time.Second)
+	same(t, c.ends["c"].GetReceipt().GetOutcome(), api.Committed)
+	holder.check().is(pb.Response_CONFLICT)
+	holder.began(holder.retry("a", nil, files("a", "b", "c"))).submit(nil).commits()
 }

@@ -16,7 +16,7 @@ import (
 // Runs that wait for a shard would in time hold every sandbox, and stop those that do not need it. So one whose agent
 // has finished gives up its slot at once, and loses nothing. One whose agent is blocked is interrupted, and starts
 // again when the shard is back. That loses its work, so it happens only when another run wants the sandbox, and once
-// the attempt has waited for as long as it had worked.
+// the attempt has waited for as long as it had worked. One that may not be interrupted keeps its sandbox, and lends its slot.
 
 const (
 	// No attempt is interrupted for an outage shorter than this.
@@ -50,22 +50,37 @@ func (r *Run) onOutage(ctx context.Context, react func()) context.Context {
 // blocked is the observer of the calls that a session makes while it has a slot.
 func (s *session) blocked(outage storeclient.Outage) (end func()) {
 	unblocked := s.Run.blocked(outage)
+	now := s.host.Clock.Now()
+	patience := now.Add(now.Sub(s.entered))
 	var over atomic.Bool
+	var lent atomic.Pointer[func()]
+	takeBack := func() {
+		if back := lent.Swap(nil); back != nil {
+			(*back)()
+		}
+	}
 	var look func()
 	look = func() {
 		switch {
 		case over.Load():
-		case s.interruptible() && !outage.Over() && s.host.Admission.PlaceWanted():
-			s.stop(&interruption{outage})
-		default:
+		case s.host.Admission == nil || outage.Over() || !s.host.Admission.PlaceWanted():
 			s.host.Clock.AfterFunc(outagePoll, look)
+		case !s.interruptible():
+			back := s.host.Admission.StepAside()
+			if lent.Store(&back); over.Load() {
+				takeBack()
+			}
+		case s.host.Clock.Now().Before(patience):
+			s.host.Clock.AfterFunc(outagePoll, look)
+		default:
+			s.stop(&interruption{outage})
 		}
 	}
-	worked := s.host.Clock.Now().Sub(s.entered)
-	stop := s.host.Clock.AfterFunc(max(worked, shortestOutage), look)
+	stop := s.host.Clock.AfterFunc(shortestOutage, look)
 	return func() {
 		over.Store(true)
 		stop()
+		takeBack()
 		unblocked()
 	}
 }
@@ -73,7 +88,7 @@ func (s *session) blocked(outage storeclient.Outage) (end func()) {
 // interruptible reports whether the session's program may be run again though it has not lost.
 func (s *session) interruptible() bool {
 	repeatable := len(s.spec.Command) > 0 && !s.spec.Open && s.fewerAttempts() == 0
-	return repeatable && s.host.Admission != nil && !s.attempt.Load().holds()
+	return repeatable && !s.attempt.Load().holds()
 }
 
 // afterInterruption takes the error that ended a session. If that is an interruption, it begins the next attempt.

@@ -66,6 +66,8 @@ type Admission interface {
 	Blocked()
 	Unblocked()
 	PlaceWanted() bool
+	StepAside() (back func())
+	HasToken()
 }
 
 // Sequencer reaches the leader.

@@ -26,9 +26,8 @@ func (r *Run) prepare() error {
 	if err := r.mayAutoApply(); err != nil {
 		return err
 	}
-	reserves := len(r.spec.Reserve) > 0 && !r.spec.DryRun
-	if reserves {
-		if err := r.nameReserved(); err != nil {
+	if r.reserves() {
+		if _, err := r.nameReserved(r.attempt.Load().head); err != nil {
 			return err
 		}
 	} else if !r.request.Restart {
@@ -39,27 +38,6 @@ func (r *Run) prepare() error {
 		fmt.Fprintf(r.Output.stream(true), "branchyard: starting again, because %s was lost\n", r.attempt.Load().LostWorker)
 	}
 	return err
-}
-
-// nameReserved puts the files that the caller named in the footprint.
-func (r *Run) nameReserved() error {
-	b := r.look(r.ctx, r.attempt.Load().head)
-	defer b.Close()
-	write := func(file string) { r.footprint.Add(keys.File(file), reservation.Write, r.Output.secrets.Mask(file)) }
-	for _, pattern := range r.spec.Reserve {
-		matches, err := b.Glob(pattern)
-		if err != nil {
-			return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, detail: sentence(fmt.Errorf("--reserve: %w", err))})
-		}
-		if len(matches) == 0 && branch.IsLiteral(pattern) {
-			write(branch.CleanPattern(pattern)) // the run may create it
-		}
-		for _, match := range matches {
-			write(match.Path)
-		}
-	}
-	r.remember(b, nil)
-	return nil
 }
 
 func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {
@@ -105,10 +83,11 @@ func (r *Run) sendRetry(retry *pb.Retry) error {
 		retry.Footprint = r.footprint.Encode()
 	}
 	response, err := r.wait(r.ctx, &pb.Request{Call: &pb.Request_Retry{Retry: retry}})
-	if err == nil {
-		r.begin(response, retry.Footprint)
+	if err != nil {
+		return err
 	}
-	return err
+	r.begin(response, retry.Footprint)
+	return r.holdNewMatches()
 }
 
 func (s *session) outOfAttempts(conflicts []*api.Conflict) error {

@@ -67,6 +67,7 @@ type Run struct {
 
 	// Only whoever drives the run uses the rest.
 	footprint reservation.Footprint
+	matchedAt uint64 // the version at which the patterns of --reserve last were
 	repairs   uint32 // of the current branch
 	refreshed uint32 // likewise
 	ordinal   uint32 // of the last body staged

@@ -159,6 +159,9 @@ func (s *session) noteFork(err error) error {
 // enterSlot waits for a slot, and returns the version to start from.
 func (s *session) enterSlot() (version uint64, err error) {
 	attempt, start := s.attempt.Load(), s.host.Clock.Now()
+	if attempt.Token && s.host.Admission != nil {
+		s.host.Admission.HasToken()
+	}
 	entered := s.reportWait()
 	if err = s.awaitShard(); err == nil {
 		s.leave, err = s.machine.Enter(s.ctx, attempt.holds())

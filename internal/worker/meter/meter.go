@@ -54,13 +54,13 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 	case *pb.Request_Submit:
 		return s.submit(ctx, request)
 	case *pb.Request_Retry:
-		s.admission.Leave() // a run that reserves before its first attempt still has the place that it started with
-		s.admission.Idle()
-		defer s.admission.Busy()
+		if len(request.GetRetry().Conflicts) == 0 { // after a conflict its sandbox may live on, and its session knows
+			s.admission.Leave() // a run that reserves before its first attempt still has the place that it started with
+		}
+		defer s.admission.Waiting()()
 	case *pb.Request_Reserve:
 		s.admission.Reserved()
-		s.admission.Idle()
-		defer s.admission.Busy()
+		defer s.admission.Waiting()()
 	}
 	response, err := s.Sequencer.Call(ctx, request)
 	if err == nil && response.Status == pb.Response_OK && len(request.GetRetry().GetConflicts()) > 0 {
@@ -80,8 +80,7 @@ func (s meteredSequencer) submit(ctx context.Context, request *pb.Request) (*pb.
 	if response.GetStatus() == pb.Response_WAITING {
 		// The commit is parked, and waits for another run.
 		s.admission.Submitted()
-		s.admission.Idle()
-		defer s.admission.Busy()
+		defer s.admission.Waiting()()
 		for response.GetStatus() == pb.Response_WAITING {
 			response, err = s.Sequencer.Call(ctx, request)
 		}

@@ -1,0 +1,12 @@
+# Following the advice `--reserve` got runs killed
+
+**Who found it.** A tester of the dashboard, a model that wrote none of the code.
+
+**How it showed.** Three runs of 3 s reserved a file to which another tenant appended twice a second. All ended `killed` (`fairness`), on an idle cluster.
+
+**Cause.** `stoppedTooLong` killed any holder with `--reserve` once two of another tenant's commits had waited for a second, whether or not a share was lacking.
+
+**Fix.** A holder of up to 64 files is spared while that tenant does not lag and the cluster is not contended. Once [overdue](hung-holder-stops-another-tenant.md) it is aborted, not killed, and runs again.
+The other tenant's commits can now wait 10 s or more where they waited one. A wider hold is still killed after a second, even on an idle cluster, as `TestSharesOutrankReservations` asks.
+
+**Test.** `faults/reservations/advised-reserve-is-killed.sh` and `TestARunThatReservesAFewFilesIsKilledOnlyForAShareThatIsLacking`.
