@@ -33,7 +33,7 @@ the sandbox's `/proc` is read-only instead.
 Sandboxes together get seven eighths of a worker's memory and half of its process ids, and one tenant gets half of those ids.
 Tenants share a worker's memory by weight, and any may use what the others leave. A run is expected to need what its tenant's runs on that worker hold now, or lately held at their peaks.
 In a burst, each is expected to need at least 256 MiB until it stops growing. A run waits until that fits in 70% of the memory, or 85% for a tenant below its part.
-A tenant's only run on a worker is expected to need what its last one did, and tenants above their parts leave that free while it waits. It starts anyway if that is under 32 MiB or over four times what all others claim, if it holds reservations, or after 10 s if it is within its part.
+A tenant's only run on a worker is expected to need what its last one did, and tenants above their parts leave that free while it waits. It starts anyway if that is under 32 MiB or over four times what all others claim, if it holds reservations, or after 10 s if it is within its part. By then, [another command line](bugs/small-run-waits-for-a-guess.md) counts as of unknown size.
 Tenants that have ended no run there for five minutes start theirs one at a time, unless several such have proved large.
 While all of a tenant's runs sleep and have stopped growing, the next may be the small one that they wait for. It gets an [extra turn](../docs/tenants.md#shares) if they leave room within 85%. Above 70%, only the newest does.
 If they all wait for messages, the newest starts even beyond 85%, provided that its command line differs from theirs.

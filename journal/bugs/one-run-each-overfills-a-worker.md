@@ -7,6 +7,6 @@
 **Cause.** A tenant's only sandbox always started. For the second, which was read and not traced: admission took the total to be what is free plus each run's last sample, so a run that had just ended counted twice.
 
 **Fix.** An only sandbox waits like any other, with the exceptions in [sharing-memory](../sharing-memory.md#the-rules-as-built). The total is bounded by one reading of the cgroups.
-A small run can now wait for up to five minutes if its tenant's last one on that worker was larger than its part, and others' runs do not end.
+A run can now wait for up to five minutes if its tenant's last one on that worker [had the same command line](small-run-waits-for-a-guess.md) and was larger than its part, and others' runs do not end.
 
 **Test.** `load/one-run-each-overfills-a-worker` and its control, `TestTenantsOnlyRunsWaitIfTheyDoNotFit`, `TestALargeOnlyRunGetsTheMemoryThatComesFree`.

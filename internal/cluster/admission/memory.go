@@ -48,8 +48,9 @@ type memoryAccount struct {
 	usual, byteTicks float64
 	asOf, ended      int
 	// last is the peak of the latest that has ended, at a tick.
-	last   float64
-	lastAt int
+	last        float64
+	lastAt      int
+	lastCommand uint64
 }
 
 // sizes sums up some sandboxes that have been measured.
@@ -131,7 +132,7 @@ func (t *Ticket) releaseMemory() {
 	m.fade(c.ticks)
 	average(&m.usual, t.footprint.peak, m.ended)
 	average(&m.byteTicks, t.footprint.peak*float64(c.ticks-t.placedAt), m.ended)
-	m.last, m.lastAt, t.footprint = t.footprint.peak, c.ticks, footprint{}
+	m.last, m.lastAt, m.lastCommand, t.footprint = t.footprint.peak, c.ticks, t.command, footprint{}
 	c.updateClaim(t.line)
 }
 
@@ -219,11 +220,38 @@ func (c *Controller) firstMayOverdraw(q *queue) bool {
 		return true
 	case l.memory.ended > 0 && size <= smallBytes, !c.knowsSize(l) && c.hasRoomForATrial():
 		return true
+	case q.waited(c.progress) <= usualWait:
+		return false
 	case !c.knowsSize(l):
-		size = unknownBytes
+		size = c.unknownSize()
+	case q.nextCommand() != l.memory.lastCommand && !c.latelyFreed(size/4): // it may be small, and the wait may be long
+		size = min(size, c.unknownSize())
 	}
 	// Others' long runs must not keep it from its part for good. Any eviction falls on one that has more.
-	return size <= c.memoryPart(l) && q.waited(c.progress) > usualWait
+	return size <= c.memoryPart(l) || c.claimedByOthers(l)+size <= memoryLimit*c.memory.total
+}
+
+// unknownSize is no more than is kept for tenants below their parts, or a small worker would have no room for it.
+func (c *Controller) unknownSize() float64 {
+	return min(unknownBytes, (memoryLimit-memoryCapacity)*c.memory.total)
+}
+
+// nextCommand returns that of the run whose turn is next. The queue must not be empty.
+func (q *queue) nextCommand() uint64 {
+	if len(q.attempts) > 0 {
+		return q.attempts[0].command
+	}
+	return q.nextLane().offers[0].Command
+}
+
+// latelyFreed reports whether some tenant's last sandbox held so much, and has just ended.
+func (c *Controller) latelyFreed(bytes float64) bool {
+	for _, l := range c.lines {
+		if l.memory.last >= bytes && c.ticks-l.memory.lastAt <= usualWait {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Controller) knowsSize(l *line) bool {
