@@ -10,3 +10,5 @@
 A file that could never fit gives a typed call `ENOMEM`, and is otherwise replaced whole or conflicts. A draft's copy is borrowed from the pool.
 
 **Test.** `admitted/entries-eat-the-worker`, `TestAFileIsNotParsedWithoutTheMemoryForIt`, `TestAParsedFileHoldsLessThanItsCost`, `TestWorkWaitsForRoomAndIsRefusedIfItCouldNeverFit`.
+
+**Cost.** Files this large are parsed one at a time on such a worker. One of the script's runs alone takes about 6 s of the worker's CPU, so 24 outlast its two minutes. Most also get `ENOMEM`, since their drafts fill the pool.
