@@ -19,7 +19,22 @@ rm -r "$data"/{sequencer-1,store-2,store-3}; mv old/* "$data"
 for node in sequencer-1 store-2 store-3 gateway-1 worker-1; do must by node start $node; done
 commits=700
 [ -z "${CONTROL:-}" ] || commits=30
-for n in $(seq $commits); do must by context put "key$n" v; done
+# One connection makes them all, since starting a client for each takes minutes on a busy machine.
+must python3 - "$(by status --json | jq -r '.nodes[] | select(.name == "gateway-1").http_address')" $commits <<'END'
+import http.client, json, os, sys, time
+with open(os.environ["BRANCHYARD_DIR"] + "/admin.token") as file:
+    headers = {"Authorization": "Bearer " + file.read().strip(), "Content-Type": "application/json"}
+link = http.client.HTTPConnection(sys.argv[1], timeout=100)
+for n in range(int(sys.argv[2])):
+    spec = {"id": f"put{n}", "effects": [{"kind": "KIND_CONTEXT_PUT", "key": f"key{n}", "value": "dg=="}]}
+    for _ in range(10):
+        link.request("POST", "/branchyard.v1.Branchyard/Run", json.dumps({"spec": spec}), headers)
+        answer = json.load(link.getresponse())
+        if answer.get("code") != "unavailable":
+            break
+        time.sleep(1)
+    assert answer.get("receipt", {}).get("outcome") == "committed", answer
+END
 
 timeout 30 "$BY" node start store-1
 timeout -s KILL 30 "$BY" context put last v >put.log 2>&1 || { must grep 'log ends at version' put.log; exit 0; }

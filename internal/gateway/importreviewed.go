@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -28,13 +29,15 @@ func (e alreadyLanded) Error() string {
 		"Revert %[1]s first, or leave the review's commit out.", e.by, e.run)
 }
 
-// reviewedIn passes over the runs that are not the caller's, and those that no apply could land.
+// reviewedIn passes over the runs that are not the caller's, those that no apply could land, and those that had
+// landed in the export under the import: git has merged their two copies.
 func (g *gateway) reviewedIn(ctx context.Context, who *caller, message string) (reviewed, error) {
 	markers, seen := reviewed{}, map[string]bool{}
 	for line := range strings.Lines(message) {
 		var run string
 		var endedBy int64
-		if _, unlike := fmt.Sscanf(line, access.ReviewedTrailer, &run, &endedBy); unlike != nil || seen[run] {
+		var exported uint64
+		if _, unlike := fmt.Sscanf(line, access.ReviewedTrailer, &run, &endedBy, &exported); unlike != nil || seen[run] {
 			continue
 		}
 		end, _, err := g.StoredEnd(who.tenant, run, who.position.Index)
@@ -46,7 +49,14 @@ func (g *gateway) reviewedIn(ctx context.Context, who *caller, message string) (
 			time.Unix(0, receipt.EndedUnixNs).Unix() > endedBy {
 			continue
 		}
-		seen[run], markers[access.AppliedMarker(end.Serial)] = true, run
+		seen[run] = true
+		applied := access.AppliedMarker(end.Serial)
+		if landed, err := readMarker(ctx, g.stores.At(who.tenant, who.position.Head), applied); err != nil {
+			return nil, err
+		} else if len(landed.GetContent()) > 0 && landed.Version <= exported {
+			continue
+		}
+		markers[applied] = run
 		if family, err := g.familyOf(ctx, who, end); err != nil {
 			return nil, err
 		} else if family != "" {
@@ -79,12 +89,20 @@ func (r reviewed) claims(id string) (mutations []*pb.Mutation) {
 func (i *importer) holdUnclaimed(ctx context.Context, markers reviewed) error {
 	for marker, run := range markers {
 		i.dependOn(keys.Context(marker))
-		found, err := patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return i.base.ContextEntries(ctx, []string{marker}) })
+		found, err := readMarker(ctx, i.base, marker)
 		if err != nil {
 			return err
-		} else if by := found[0].GetContent(); len(by) > 0 {
+		} else if by := found.GetContent(); len(by) > 0 {
 			return alreadyLanded{run, string(by)}
 		}
 	}
 	return nil
+}
+
+func readMarker(ctx context.Context, s storeclient.Snapshot, marker string) (*pb.Entry, error) {
+	found, err := patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return s.ContextEntries(ctx, []string{marker}) })
+	if err != nil {
+		return nil, err
+	}
+	return found[0], nil
 }

@@ -714,3 +714,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`--reserve` missed files made while the run waited](reserve-misses-files-made-while-waiting.md) | shares | fixed |
 | [Sleepers that nearly fill the memory keep out a small run](sleepers-keep-out-a-small-run.md) | other | fixed |
 | [A small run waited for memory that it did not need](small-run-waits-for-a-guess.md) | load | fixed |
+| [A merged review blocks imports](merged-review-blocks-imports.md) | operator | fixed |
+| [Pipelined receives abort a run](pipelined-receives-abort-a-run.md) | operator | fixed |
+| [The loss of one shard stops every run](lost-queue-shard-stops-every-run.md) | operator | fixed |
+| [Changes that the leader keeps lose their fork](leader-ended-apply-loses-its-fork.md) | other | fixed |

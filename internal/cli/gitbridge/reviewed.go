@@ -43,7 +43,7 @@ func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 		}
 		when, _ := strconv.ParseInt(string(committed[1]), 10, 64) // too large a number gives the largest
 		for _, line := range runLine.FindAllSubmatch(raw, -1) {
-			fmt.Fprintf(&trailers, access.ReviewedTrailer, line[1], when)
+			fmt.Fprintf(&trailers, access.ReviewedTrailer, line[1], when, i.exportVersion)
 		}
 	}
 	return trailers.String(), nil

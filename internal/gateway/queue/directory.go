@@ -120,6 +120,12 @@ func (d *Directory) Tenants() (tenants []string) {
 	return slices.Compact(tenants)
 }
 
+// WasRead reports whether any Sync has succeeded.
+func (d *Directory) WasRead() bool { return d.synced.Load() > 0 }
+
+// IsRecent reports whether the last of them began to read within AnnounceWait. It needs WasRead.
+func (d *Directory) IsRecent() bool { return d.runtime.Since(*d.readAt.Load()) < AnnounceWait }
+
 // Sync brings the directory up to a version, and to within AnnounceWait of the call. If no queue has changed, that takes one read.
 func (d *Directory) Sync(ctx context.Context, version uint64) error {
 	recently := d.runtime.Now().Add(-AnnounceWait)

@@ -136,7 +136,7 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 		s.feed.add(keys.Run(r.Serial))
 		s.dropChunks(r)
 	}
-	if end.KeptChanges != nil {
+	if end.KeptChanges != nil || end.KeptIn != "" {
 		s.keepFork(end.Receipt.GetFork())
 	}
 	s.withdraw(r)

@@ -10,9 +10,9 @@ import (
 // An id may be used again once its receipt is collected. A serial never is.
 func AppliedMarker(serial uint64) string { return fmt.Sprintf("%sapplied/%d", MarkerPrefix, serial) }
 
-// ReviewedTrailer is a line of an import's message. It names a run whose kept changes the import brings, and a Unix
-// time by which that run had ended.
-const ReviewedTrailer = "Reviewed-Run: %q %d\n"
+// ReviewedTrailer is a line of an import's message. It names a run whose kept changes the import brings, a Unix
+// time by which that run had ended, and the version of the export that the import builds on, or 0.
+const ReviewedTrailer = "Reviewed-Run: %q %d %d\n"
 
 // FamilyMarker returns the context key that is set by the one commit of the runs that share a snapshot.
 func FamilyMarker(family string) string { return MarkerPrefix + "landed/" + family }

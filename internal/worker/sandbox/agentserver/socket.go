@@ -89,6 +89,7 @@ func (s *Server) Serve(connection io.ReadWriter) {
 			return
 		}
 		reply, stake := s.call(string(request[0]), request[1:], connection, meter)
+		unread = stillUnread(unread) // before another reply hides that
 		sent, err := s.deliver(reply, connection, meter)
 		for _, k := range unread {
 			k.followed.Store(true)

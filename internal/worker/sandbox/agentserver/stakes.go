@@ -93,6 +93,19 @@ func await(stakes []*stake, requests *bufio.Reader) (lost bool, err error) {
 	return lost, err
 }
 
+// stillUnread returns a connection's stakes, unless all their replies have been read by now.
+func stillUnread(stakes []*stake) []*stake {
+	if len(stakes) == 0 {
+		return nil
+	} else if unread, _ := stakes[0].unread(); unread {
+		return stakes
+	}
+	for _, k := range stakes {
+		k.decide(false)
+	}
+	return nil
+}
+
 func (k *stake) decide(lost bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -1,0 +1,24 @@
+#!/bin/bash
+# A review's file has a check, so a worker makes the import. The changes land, and only once, in either order with `apply`.
+# Breaks: docs/git.md, "After the review, `apply` the run or import the branch. The changes land once".
+# shellcheck source=/dev/null
+. "$(dirname "$0")/../lib.sh"
+up
+land 'echo opened > ledger'
+printf '[[merge]]\npath = "ledger"\nrule = "append"\ncheck = "true"\n' >policy.toml
+must by policy set policy.toml
+once() { [ "$(by cat ledger | grep -c "$1")" = 1 ] || fail "$2, the ledger has: $(by cat ledger | xargs)"; }
+review() {
+	must by run --dry-run --id "$1" -- sh -c "echo $1 >> ledger"
+	must by export --git mirror --run "$1"
+	land 'echo audited >> ledger'
+}
+review pay
+by import mirror --rev run/pay
+once pay "after an import"
+by apply pay
+once pay "after an import and an apply"
+review bill
+must by apply bill
+by import mirror --rev run/bill
+once bill "after an apply and an import"
