@@ -37,6 +37,7 @@ for n in range(int(sys.argv[2])):
 END
 
 timeout 30 "$BY" node start store-1
-timeout -s KILL 30 "$BY" context put last v >put.log 2>&1 || { must grep 'log ends at version' put.log; exit 0; }
+# The client tries for 30 s by itself, and only then gives the reason.
+timeout -s KILL 120 "$BY" context put last v >put.log 2>&1 || { must grep 'log ends at version' put.log; exit 0; }
 must by node stop store-2; must by node stop store-3
 [ "$(timeout -s KILL 30 "$BY" cat f)" != ghost ] || fail "commits go on, and store-1 serves a commit of the other log"
