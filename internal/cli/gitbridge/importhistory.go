@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/storedhistory"
 	"github.com/branchyard/branchyard/internal/workspace/githistory"
 )
@@ -32,6 +33,9 @@ func (i *importer) planHistory(bases []string) error {
 		return err
 	}
 	before, err := storedhistory.Manifest(i.ctx, i.Client, i.head)
+	if errors.Is(err, client.ErrDenied) { // by a gateway that keeps no history
+		return nil
+	}
 	if err != nil {
 		return err
 	}
