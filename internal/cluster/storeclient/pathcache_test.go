@@ -50,7 +50,7 @@ func TestTheCacheIsTrueWhateverOrderRepliesComeIn(t *testing.T) {
 	client.FollowChanges()
 	cache, hits := client.files, 0
 	var replies []func()
-	for range 50_000 {
+	for range 200_000 {
 		path := fmt.Sprint(random.IntN(12), "/file")
 		version := uint64(max(1, len(history)-1-random.IntN(8)))
 		want := history.versionOf(path, version)
@@ -74,7 +74,7 @@ func TestTheCacheIsTrueWhateverOrderRepliesComeIn(t *testing.T) {
 			replies = slices.Delete(replies, next, next+1)
 		}
 	}
-	if hits < 5_000 {
+	if hits < 20_000 {
 		t.Errorf("only %d of the reads were cached", hits)
 	}
 }
