@@ -81,6 +81,43 @@ func TestKillReachesRunsThatWaitForTheirTurn(t *testing.T) {
 	b.ok("verify")
 }
 
+// Runs that wait for cores get an extra turn now and then, so only a receipt tells that its run still waited.
+func TestKillReachesRunsThatWaitForCores(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.ok("node", "stop", "worker-1")
+	oneCore := *c
+	oneCore.env = append(slices.Clone(c.env), "GOMAXPROCS=1")
+	oneCore.ok("node", "start", "worker-1")
+	c.ok("tenant", "set", "red")
+	t.Cleanup(func() { c.try("kill", "--tenant", "red") })
+	b, sent := &backlog{c, map[string]chan result{}}, 0
+	for _, wholeTenant := range []bool{false, true} {
+		eventually(t, "a run is killed while it waits", func() bool {
+			sent++
+			id := fmt.Sprint("busy-", sent)
+			if b.submit(id, "exec nice -n 19 sh -c 'while :; do :; done'"); len(b.runs().Queued) == 0 {
+				return false
+			}
+			if wholeTenant {
+				b.ok("kill", "--tenant", "red")
+			} else {
+				b.ok("kill", id)
+			}
+			for other := range b.results {
+				if wholeTenant || other == id {
+					b.wasKilled(other)
+					delete(b.results, other)
+				}
+			}
+			return b.receipt(id).NeverStarted
+		})
+	}
+	if runs := b.runs(); len(runs.Queued)+len(runs.Live) > 0 {
+		t.Fatalf("after the kill there are still %v", runs)
+	}
+	b.sh("touch after", "--tenant", "red")
+}
+
 func TestARunThatWaitedDoesNotStartWhileItsTenantIsPaused(t *testing.T) {
 	b := newBacklog(t)
 	b.submit("late", "touch late")

@@ -1,16 +1,16 @@
 package e2e
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"net/http"
 	"testing"
-	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 func refusedBy(err error, quota string) bool {
@@ -60,23 +60,22 @@ func TestAnImportThatWasAcceptedIsNeverRefused(t *testing.T) {
 	files := filesOf(client.File{Path: "a"})
 	first := succeeds(cluster.Import(t.Context(), &api.ImportHeader{Id: "first"}, files))(t)
 
-	var stalled sync.WaitGroup
-	defer stalled.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
+	// The stalled imports have a bare client. It sends none again, and does not hang up on a gateway that is slow.
+	options := succeeds(client.FromFolder(c.dir))(t)
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	bare := apiconnect.NewBranchyardClient(&http.Client{Transport: &http.Transport{Protocols: &protocols}}, "http://"+options.Addresses[0])
+	ctx := t.Context()
 	const transfers = 32
-	for range transfers {
-		stalled.Go(func() {
-			result, err := cluster.Import(ctx, nil, func(yield func(client.File, error) bool) {
-				// It sends more now and then, since only sending tells it that its connection has broken.
-				for n := 0; yield(client.File{Path: fmt.Sprint("large", n), Data: make([]byte, 2<<20)}, nil); n++ {
-					sleep.For(ctx, 10*time.Second)
-				}
-			})
-			if t.Failed() {
-				t.Logf("a stalled import ended with %v, %v", result, err)
-			}
-		})
+	for i := range transfers {
+		call, info := connect.NewClientContext(ctx)
+		info.RequestHeader().Set("Authorization", "Bearer "+options.Token)
+		if err := succeeds(bare.Import(call))(t).Send(&api.ImportRequest{
+			Header: &api.ImportHeader{Id: fmt.Sprint("stalled-", i)},
+			Files:  []*api.ImportFile{{Path: "large", Size: 2 << 20, Data: make([]byte, 2<<20)}},
+		}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	eventually(t, "the imports are under way", func() bool {
 		return len(succeeds(cluster.Runs(ctx, &api.ListRunsRequest{LiveOnly: true}))(t).Live) == transfers

@@ -11,6 +11,7 @@
 //   - A commit is due from its run's arrival plus its think and burn time, doubled after a conflict, until its receipt.
 //     CPU falls due evenly over that time. A run that was refused, or queued for over 0.2 s, takes at least its
 //     tenant's mean time. A refusal counts for 1 s. An agent that fails or loses its worker is owed no commit.
+//   - Turns that an agent repeats after a refresh are think time too, in a run of one attempt, up to one more pass.
 //   - A share is what an ideal server gives, which starts from the real backlog and divides each 0.1 s of deliveries by
 //     weighted max-min. It runs at the cluster's real pace and at the window's mean pace, and the greater counts.
 //   - Commits count by cost. An attempt that lost to its own tenant counts as received, as CPU and as a commit. One

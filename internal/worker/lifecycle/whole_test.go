@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -26,15 +27,17 @@ type story struct {
 	*rand.Rand
 	rivals   int
 	snapshot string
-	// waived has the parts that a program was told of, and then went on without. What is kept may be of an earlier branch.
-	waived, everWaived map[string]bool
-	log                []string
+	// waived has the parts that a program was told of, and then went on without.
+	waived map[string]bool
+	// waivers has each value that waived has had. What is kept may be of an earlier branch, but all of it is of one.
+	waivers []map[string]bool
+	log     []string
 }
 
 func TestARunLandsOrKeepsAllOfItsWork(t *testing.T) {
 	outcomes, failures := map[string]int{}, 0
 	for seed := range uint64(4000) {
-		s := &story{Rand: rand.New(rand.NewPCG(seed, 0)), waived: map[string]bool{}, everWaived: map[string]bool{}}
+		s := &story{Rand: rand.New(rand.NewPCG(seed, 0)), waived: map[string]bool{}}
 		s.toyCluster = newToyCluster(t, map[string]string{"one": "1\n", "dir/two": "2\n", "draft": tokenOf("final"), "final": "old\n"})
 		s.programs = map[string]func(*lifecycle.Command) (int, error){"founder": s.found, "agent": s.agent, "repair": s.repair}
 		outcome, fault := s.play()
@@ -84,9 +87,10 @@ func (s *story) play() (reason, fault string) {
 		spec.Open, spec.RepairCommand = true, spec.Command
 	}
 	receipt := s.execute(spec)
-	if reason = receipt.Reason; receipt.Outcome != api.Committed {
-		s.waived = s.everWaived
+	if reason = receipt.Reason; receipt.Outcome == api.Committed {
+		s.waivers = nil
 	}
+	s.waivers = append(s.waivers, s.waived)
 	for i := 0; ; i++ {
 		s.note("%s: %s %s. %s", receipt.Id, receipt.Outcome, receipt.Reason, receipt.Detail)
 		if fault := s.judge(receipt, i == 0); fault != "" || receipt.Outcome == api.Committed || i == 3 {
@@ -101,12 +105,24 @@ func (s *story) play() (reason, fault string) {
 	}
 }
 
+// judge wants one waiver that explains every receipt so far.
 func (s *story) judge(receipt *api.Receipt, mustKeep bool) (fault string) {
+	s.waivers = slices.DeleteFunc(s.waivers, func(waived map[string]bool) bool {
+		fault = s.lacks(receipt, mustKeep, waived)
+		return fault != ""
+	})
+	if len(s.waivers) > 0 {
+		return ""
+	}
+	return fault
+}
+
+func (s *story) lacks(receipt *api.Receipt, mustKeep bool, waived map[string]bool) string {
 	files, kept := s.workspace.Files(), s.ends[receipt.Id].KeptChanges.GetInline()
 	for _, part := range parts {
 		text, exists := files[part]
 		switch {
-		case s.waived[part]:
+		case waived[part]:
 		case receipt.Outcome != api.Committed:
 			if part != "draft" && (mustKeep || kept != nil) && !bytes.Contains(kept, []byte(tokenOf(part))) {
 				return "it did not keep its change to " + part
@@ -243,8 +259,9 @@ func (s *story) mend(calls agent.Calls, told []agent.Stale, redo bool) {
 		if s.note("it is told of %s", item.Path); redo && slices.Contains(parts, item.Path) {
 			do(calls, item.Path)
 		}
-		s.waived[item.Path], s.everWaived[item.Path] = !redo, !redo || s.everWaived[item.Path]
+		s.waived[item.Path] = !redo
 	}
+	s.waivers = append(s.waivers, maps.Clone(s.waived))
 }
 
 // repair knows what the agent did only from a refresh.

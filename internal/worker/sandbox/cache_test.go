@@ -61,8 +61,12 @@ func TestAFullCacheIsTrimmedForLaterCommandsOnly(t *testing.T) {
 		t.Errorf("the live command got %q and %v", &live, err)
 	}
 	// The old folder is deleted now, which must not follow its link.
-	for left := []string{""}; len(left) > 0; time.Sleep(20 * time.Millisecond) {
-		left, _ = filepath.Glob(filepath.Join(runner.caches.Dir, "tmp/*"))
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if left, _ := filepath.Glob(filepath.Join(runner.caches.Dir, "tmp/*")); len(left) == 0 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%v was not deleted", left)
+		}
 	}
 	if _, err := os.Stat(outside); err != nil {
 		t.Error(err)
