@@ -66,7 +66,7 @@ func TestAnImportThatWasAcceptedIsNeverRefused(t *testing.T) {
 	protocols.SetUnencryptedHTTP2(true)
 	bare := apiconnect.NewBranchyardClient(&http.Client{Transport: &http.Transport{Protocols: &protocols}}, "http://"+options.Addresses[0])
 	ctx := t.Context()
-	const transfers = 32
+	const transfers = 32 // a gateway with less than 4 GiB admits fewer
 	for i := range transfers {
 		call, info := connect.NewClientContext(ctx)
 		info.RequestHeader().Set("Authorization", "Bearer "+options.Token)

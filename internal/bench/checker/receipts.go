@@ -52,10 +52,11 @@ func checkReceipts(history *History, verdict *Verdict) {
 	}
 }
 
-// LostSixthAttempt reports whether a run lost a race in the attempt that cannot. The leader counts no abort there, and
-// an apply that no longer fits has the same reason, so only the detail tells. The run must have been allowed six.
+// LostSixthAttempt reports whether a run lost a race in the attempt that cannot. The run must have been allowed six.
+// A worker of 0.4 does not have that counted, so then only the detail tells.
 func LostSixthAttempt(receipt *api.Receipt) bool {
-	return receipt.ConflictAborts >= maxConflictAborts && strings.HasPrefix(receipt.Detail, "Its last attempt lost")
+	return receipt.ConflictAborts > maxConflictAborts ||
+		receipt.ConflictAborts == maxConflictAborts && strings.HasPrefix(receipt.Detail, "Its last attempt lost")
 }
 
 // explainedInterruptions allows a run one for each loss of workers, and one for each second of an outage.

@@ -25,7 +25,7 @@ func (rm *runManager) finish(r *run, finish *pb.Finish) *pb.Response {
 	last := numbered(receipt.Conflicts, r.attempt())
 	rm.fillReceipt(r, receipt)
 	if receipt.Reason == api.ReasonConflict && !r.between() {
-		if r.aborts < limits.Attempts-1 || r.PlainRetry { // or it cannot have lost: it found that its changes no longer apply
+		if r.aborts < limits.Attempts-1 || r.PlainRetry || finish.LostRace { // or it only found that its changes no longer apply
 			receipt.ConflictAborts++
 		}
 		receipt.Conflicts = slices.Concat(receipt.Conflicts, last)

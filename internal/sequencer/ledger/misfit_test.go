@@ -15,3 +15,10 @@ func TestChangesThatNoLongerApplyAreNoSixthAbort(t *testing.T) {
 	same(t, receipt.ConflictAborts, 5)
 	same(t, receipt.Conflicts[len(receipt.Conflicts)-1].Path, "misfit")
 }
+
+// It should never happen, and must show if it does.
+func TestALostSixthAttemptIsCounted(t *testing.T) {
+	loser := newCluster(t, Options{}).start("loser").losing(5)
+	finish := &pb.Finish{Receipt: &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonConflict}, LostRace: true}
+	same(t, loser.call(&pb.Request{Call: &pb.Request_Finish{Finish: finish}}).is(pb.Response_ENDED).Receipt.ConflictAborts, 6)
+}

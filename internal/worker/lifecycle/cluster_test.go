@@ -65,6 +65,7 @@ func (c *toyCluster) Call(ctx context.Context, request *pb.Request) (*pb.Respons
 		end.Receipt = call.Submit.Receipt
 		end.Receipt.Outcome = api.Committed
 	case *pb.Request_Finish:
+		c.finish = call.Finish
 		end.Receipt, end.KeptChanges = call.Finish.Receipt, call.Finish.KeptChanges
 		end.Receipt.ChangesKept = end.KeptChanges != nil
 	}

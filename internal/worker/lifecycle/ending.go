@@ -24,6 +24,8 @@ type ending struct {
 	conflicts               []*api.Conflict
 	// keeps says that the session's branch is to be kept, whatever the reason.
 	keeps bool
+	// lostRace is as in pb.Finish.
+	lostRace bool
 }
 
 func (e *ending) Error() string { return e.detail }

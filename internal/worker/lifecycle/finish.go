@@ -50,7 +50,7 @@ func (r *Run) sendFinish(e *ending) error {
 	}
 	receipt.Detail, receipt.Conflicts = summary.Shorten(r.Output.secrets.Mask(detail), detailLength), e.conflicts
 	output, uploads, err := r.outputBody(nil, nil)
-	finish := &pb.Finish{Receipt: receipt, Output: output, OutputLost: err != nil}
+	finish := &pb.Finish{Receipt: receipt, Output: output, OutputLost: err != nil, LostRace: e.lostRace}
 	finish.KeptChanges, uploads = r.runBody(uploads, kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
 	_, err = r.stageAndCall(r.lease, uploads, &finish.Proofs, func() {}, request)

@@ -91,7 +91,7 @@ func (r *Run) sendRetry(retry *pb.Retry) error {
 }
 
 func (s *session) outOfAttempts(conflicts []*api.Conflict) error {
-	return &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts, keeps: s.effects != nil,
+	return &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts, keeps: s.effects != nil, lostRace: true,
 		detail: fmt.Sprintf("Its last attempt lost %q to %s.", conflicts[0].Path, winner(conflicts[0]))}
 }
 

@@ -2339,12 +2339,14 @@ func (x *Retry) GetInRefresh() bool {
 // Finish ends a run without a commit, and answers ENDED. The sequencer fills in the receipt as for Submit.
 // With the reason "conflict", the receipt brings the last attempt's conflicts.
 type Finish struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *api.Receipt           `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Output        *Body                  `protobuf:"bytes,2,opt,name=output,proto3" json:"output,omitempty"`
-	KeptChanges   *Body                  `protobuf:"bytes,3,opt,name=kept_changes,json=keptChanges,proto3" json:"kept_changes,omitempty"`
-	Proofs        []*StageProof          `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
-	OutputLost    bool                   `protobuf:"varint,10,opt,name=output_lost,json=outputLost,proto3" json:"output_lost,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Receipt     *api.Receipt           `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Output      *Body                  `protobuf:"bytes,2,opt,name=output,proto3" json:"output,omitempty"`
+	KeptChanges *Body                  `protobuf:"bytes,3,opt,name=kept_changes,json=keptChanges,proto3" json:"kept_changes,omitempty"`
+	Proofs      []*StageProof          `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	OutputLost  bool                   `protobuf:"varint,10,opt,name=output_lost,json=outputLost,proto3" json:"output_lost,omitempty"`
+	// The attempt lost a race. The reason "conflict" is also given for changes that no longer apply.
+	LostRace      bool `protobuf:"varint,11,opt,name=lost_race,json=lostRace,proto3" json:"lost_race,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2410,6 +2412,13 @@ func (x *Finish) GetProofs() []*StageProof {
 func (x *Finish) GetOutputLost() bool {
 	if x != nil {
 		return x.OutputLost
+	}
+	return false
+}
+
+func (x *Finish) GetLostRace() bool {
+	if x != nil {
+		return x.LostRace
 	}
 	return false
 }
@@ -3682,7 +3691,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\x12!\n" +
 	"\vinterrupted\x18\xa0\x01 \x01(\bR\vinterrupted\x12\x1d\n" +
 	"\n" +
-	"in_refresh\x18  \x01(\bR\tinRefresh\"\x82\x02\n" +
+	"in_refresh\x18  \x01(\bR\tinRefresh\"\x9f\x02\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +
@@ -3690,7 +3699,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\x12\x1f\n" +
 	"\voutput_lost\x18\n" +
 	" \x01(\bR\n" +
-	"outputLost\"\xaa\x01\n" +
+	"outputLost\x12\x1b\n" +
+	"\tlost_race\x18\v \x01(\bR\blostRace\"\xaa\x01\n" +
 	"\bAddChunk\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +

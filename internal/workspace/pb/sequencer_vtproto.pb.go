@@ -792,6 +792,7 @@ func (m *Finish) CloneVT() *Finish {
 	r.Output = m.Output.CloneVT()
 	r.KeptChanges = m.KeptChanges.CloneVT()
 	r.OutputLost = m.OutputLost
+	r.LostRace = m.LostRace
 	if rhs := m.Receipt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Receipt }); ok {
 			r.Receipt = vtpb.CloneVT()
@@ -2578,6 +2579,9 @@ func (this *Finish) EqualVT(that *Finish) bool {
 		}
 	}
 	if this.OutputLost != that.OutputLost {
+		return false
+	}
+	if this.LostRace != that.LostRace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5445,6 +5449,16 @@ func (m *Finish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostRace {
+		i--
+		if m.LostRace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.OutputLost {
 		i--
 		if m.OutputLost {
@@ -7528,6 +7542,9 @@ func (m *Finish) SizeVT() (n int) {
 		}
 	}
 	if m.OutputLost {
+		n += 2
+	}
+	if m.LostRace {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13572,6 +13589,26 @@ func (m *Finish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OutputLost = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostRace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21712,6 +21749,26 @@ func (m *Finish) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OutputLost = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostRace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
