@@ -165,6 +165,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
 | [independent-check](independent-check.md) | What did a check that was written apart from the system find? |
 | [final-check-of-0.4](final-check-of-0.4.md) | Do the promises hold with the new features in the load, while zones fail? |
+| [review-of-changed-tests](review-of-changed-tests.md) | Which tests had been loosened or deleted, and was that right? |
 | [first-day-trial](first-day-trial.md) | Do 50 slow coding agents land on a real repository? |
 | [dashboard](dashboard.md) | How does the dashboard stay current, advise a rule and know a share? What does a time mean in `--since`? |
 | [unheard-replies](unheard-replies.md) | When does a reply to an agent count as heard? |

@@ -1,0 +1,53 @@
+# A review of changed tests
+
+Tests had been loosened or deleted along with the code that they test. A model that changed none of them judged each against the [promises](../docs/guarantees.md).
+A verdict of "kept" rests on reading, unless it gives a result.
+
+## Changed between 0.3 and 0.4
+
+| change | verdict |
+| --- | --- |
+| An agent that lost a child for memory may submit | **Kept.** The agent sees exit 137 and decides, as the manual says. `TestAnAgentThatLostAProcessCommitsOnlyIfItSubmits` shows that a plain exit 0 lands nothing |
+| The judge of shares counts turns repeated after a refresh | **Kept,** and now among the judge's rules. A commit is due after its run's think time, and this is think time that the agent reports. The cap of one more pass is stricter than the promise's words |
+| `TestAHolderStarvesNoTenantByParkingSomeOfItsOwnRunsToo` waits 3 s, not 2 | **Kept.** It fails at 2 s, but the tenant then has 89% of its share. At 3 s it has 82%, and at 4 s it would be short. The documented 15% breaks the promise, and is a known issue. The changelog's claim about long readers is corrected |
+| A lost sixth attempt was not counted | **Restored.** The worker says whether an attempt lost a race, and the leader counts that: `TestALostSixthAttemptIsCounted`. The match on the receipt's words stays for workers of 0.4 |
+| The checker and the audit excuse interruptions | **Kept.** An outage of a shard must kill no run, and the promise's one restart is about lost workers. The audit's extra interruption takes the place of that restart: a run that had both still fails. One for each second is loose, but the product documents no tighter bound |
+| Two scripts of urgent commits try four times | **Tightened.** They timed a run from outside, so their own delay forgave a short run's wait. Now a run is replaced only if the leader's times show that it took 2 s, when it is meant to wait |
+| Two faults of 0.1's program were deleted | **Kept.** A rolling upgrade is supported only from the last release |
+| A flood no longer reserves at the pace of its share | **Kept.** The mechanism is gone. The flood's short share breaks the promise, and is expected to fail in `TestKnownShortShares` |
+| Three tests went with the old scheduler | `TestOnlyAFewWindowsOfRunsWaitForTheLeader` follows the one about the leader, with two windows for one. `TestHeavyRunsSentAtOnceRunAFewAtATime` follows the one about costs, for sandboxes only. A tenant that is ahead no longer keeps seats, so `TestATenantThatIsAheadWaitsASecondAtMostBesideAFlood` is **added** |
+| The test of killing queued runs waits for a sandbox, not for cores | **Kept,** and `TestKillReachesRunsThatWaitForCores` is **added** |
+| Screening may fetch 280 times, not 100 | Screening has since been deleted |
+| The audit lets a holder with `--reserve` be killed for two commits | **The product falls short.** The promise allows a kill only for a share. Holders of up to 64 files are now spared. For wider ones, `TestKnownAWideReserveIsKilledForTwoCommits` is **added** as an expected failure |
+| Two trials were shortened | The path cache's 200,000 steps are **restored.** The 95 ticks are **kept:** they cover the same seven pauses, which now have jitter |
+
+## Changed since 0.4
+
+| test | verdict |
+| --- | --- |
+| `TestARepeatedControlChangesNothing` | Its lost half is **replaced** by `TestALatePauseDoesNotUndoAResume`, which fails if the scheduler ignores the fence |
+| `TestAnImportThatWasAcceptedIsNeverRefused` | **Restored.** Its stalled imports use a client that never sends again, so a dropped one shows. That client has no pings, so a slow gateway does not break them. In either form the test needs 4 GiB: with 2, a gateway admits 16 transfers |
+| `TestARunLandsOrKeepsAllOfItsWork` | **Tightened.** Judging by the last branch alone fails 8 of 4,000 stories. In the three that were read, the run rightly kept an earlier branch. But the oracle added up what all branches had waived. Now one branch must explain every receipt |
+| `clients/unheard-conflict-commits` | **Kept.** `--foreground` only makes the set-up signal once. It still needs exit 5, and its assertions are the same |
+| `TestAFullCacheIsTrimmedForLaterCommandsOnly` | Its wait is **bounded** |
+
+## Tests of 0.4 whose names are gone
+
+| test | successor, or what was deleted |
+| --- | --- |
+| `TestACheckGetsOnlyWhatALandedCheckLeft`, `TestACheckRepeatsNoGoTestsVerdict` | Checks' warm caches. `TestACheckStartsWithAnEmptyCache` |
+| `TestTheCachesOfATenantsChecksShareOneLimit` | The same. `TestAPrivateCacheIsBoundedAndThenDeleted` |
+| `TestACheckSharesNoSecondWithItsCacheAndHasNoFileInTheFuture` | `TestACheckHasNoFileInTheFuture` |
+| `TestACheckoutIsNewerThanItsCacheAndOlderThanItsWrites` | `TestACheckoutKeepsTheOrderOfCommitsAndIsOlderThanItsWrites` |
+| `TestACommandThatWritesNoTemporaryFileGetsNoVolume`, `TestWithoutAnAutomountFoldersHaveTheirVolumesAtOnce` | The automount. `TestFoldersHaveTheirVolumesAtOnce` |
+| `TestAFolderImportNamesTheCommitThatItReplaces` | It asked for a lost write. `TestAFolderImportLeavesTheCommitThatItLostTo` |
+| `TestALateOrRepeatedControlChangesNothing` | See above |
+| `TestALongDiffGoesOnWhenAFileChangesUnderIt` | `TestLongOutputOfGitGoesOnWhenAFileChangesUnderIt`, with `git grep`, since a diff now reads its files first |
+| `TestAScreenSparesTheJudgeAndIsNotTrusted`, `TestRefreshesThatComeInSmallBurstsDoNotWait`, `TestScreeningSeesEveryEarlierCommitAndSharesItsFetches` | Screening. `TestAnIndexFollowsEachBatchOnceWhileAnyoneListens` has what is left |
+| `TestOnlyACleanCheckIsAnsweredAheadOfTheLog` | `TestNothingIsAnsweredAheadOfTheLog` |
+| `TestNoSnapshotIsTakenBesideAnOlderWorker`, `TestNoOlderWorkerRestartsARunThatTookASnapshot` | Running beside workers older than 0.4. `TestNothingRunsBesideANodeThatIsTooOld` |
+| `TestKnownAHungHolderStopsAnotherTenant` | It is fixed. `TestAHungHolderYieldsThoughNothingElseLands` |
+
+## Still to do
+
+Spare a wide `--reserve` until a share is at stake. Then delete the audit's `stoppedByReserve`, and judge again the cases of `TestSharesOutrankReservations` that ask for an early kill.
