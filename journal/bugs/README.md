@@ -364,7 +364,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A confined tenant could not git add -A](confined-tenant-cannot-add-all.md) | git-answers | fixed |
 | [A discarded edit landed converted](discarded-edit-lands-converted.md) | git-answers | fixed |
 | [A large file looked modified](large-file-looks-modified.md) | git-answers | fixed |
-| [A renamed git hides a read (open)](renamed-git-hides-a-read.md) | git-answers | open |
+| [A renamed git hides a read (open)](renamed-git-hides-a-read.md) | git-answers | fixed |
 | [Showing an imported commit was no read](show-of-imported-commit-is-no-read.md) | git-answers | fixed |
 | [Six plain git commands failed in a run](plain-git-commands-fail.md) | git-answers | fixed |
 | [git log said that a submodule was deleted](log-says-a-submodule-was-deleted.md) | git-answers | fixed |
@@ -541,7 +541,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restore made a stale output current](restore-makes-stale-output-current.md) | times | fixed |
 | [A rival's new source was older than the output](repair-shows-new-source-older-than-output.md) | times | fixed |
 | [A snapshot made an output newer than its source](snapshot-makes-output-newer-than-source.md) | times | fixed |
-| [A move makes an output newer than its source in scratch](move-makes-output-newer-than-scratch.md) | times | open |
+| [A move makes an output newer than its source in scratch](move-makes-output-newer-than-scratch.md) | times | fixed |
 | [A source from /tmp was older than its output](file-moved-from-tmp-is-older-than-output.md) | times | fixed |
 | [A source whose edit was dropped was older than the output](repair-leaves-rewritten-source-older-than-output.md) | times | fixed |
 | [A touched stamp was older than its outputs](touch-makes-make-commit-stale-output.md) | times | fixed |
@@ -554,12 +554,12 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [After a refresh, a stash could not be popped, nor git am aborted](refresh-strands-a-stash.md) | git | fixed |
 | [Git said that a directory was unchanged, and that was no read](sameness-is-no-read.md) | git | fixed |
 | [git merge and git rebase failed in a run](merge-and-rebase-fail.md) | git | fixed |
-| [A copy hides a store of another log](copy-hides-a-store-of-another-log.md) | ledger | open |
+| [A copy hides a store of another log](copy-hides-a-store-of-another-log.md) | ledger | fixed |
 | [An election forgot that the log had gone back](election-forgets-an-old-disk.md) | ledger | fixed |
 | [No backup could be taken after an old disk](no-backup-after-an-old-disk.md) | ledger | fixed |
 | [A rename to a longer name landed an ignored link](longer-name-lands-a-linked-copy.md) | mount | fixed |
 | [An unpacked output was newer than a later edit](unpacked-output-is-newer-than-a-later-edit.md) | mount | fixed |
-| [Renumbering committed files loses the last](renumbered-files-lose-the-last.md) | mount | open |
+| [Renumbering committed files loses the last](renumbered-files-lose-the-last.md) | mount | fixed |
 | [`git blame` died under `retain`](blame-dies-under-retain.md) | retain | fixed |
 | [A whiteout deleted through a link](whiteout-deletes-through-a-link.md) | sandbox | fixed |
 | [An allowed host dropped an image's Java options](allowed-host-drops-images-java-options.md) | sandbox | fixed |
@@ -569,10 +569,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [The proxy dropped an image's Java options](proxy-drops-an-images-java-options.md) | sandbox | fixed |
 | [`image add` denied a manifest that was there](image-add-denies-the-manifest.md) | sandbox | fixed |
 | [`image add` ignored `--platform`](image-add-ignores-the-platform.md) | sandbox | fixed |
-| [A common word as a secret drops a snapshot's stash](common-secret-drops-a-snapshots-stash.md) | tenants | open |
+| [A common word as a secret drops a snapshot's stash](common-secret-drops-a-snapshots-stash.md) | tenants | fixed |
 | [An open branch ignored a `PATH` among the secrets](open-branch-ignores-a-secret-path.md) | tenants | fixed |
 | [An image with links in /dev could not start](image-with-dev-links-cannot-start.md) | use | fixed |
-| [Kept changes cannot do without a dropped write](closed-branch-cannot-waive-a-write.md) | apply | open |
+| [Kept changes cannot do without a dropped write](closed-branch-cannot-waive-a-write.md) | apply | fixed |
 | [An unread message ran its agent again for ever](unread-message-reruns-for-ever.md) | libraries | fixed |
 | [Python's `submit` failed on a replaced standard output](python-submit-fails-on-a-replaced-stdout.md) | libraries | fixed |
 | [A run from a snapshot of a repair was started again for ever](snapshot-of-a-repair-runs-for-ever.md) | runs | fixed |
