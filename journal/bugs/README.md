@@ -718,3 +718,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Pipelined receives abort a run](pipelined-receives-abort-a-run.md) | operator | fixed |
 | [The loss of one shard stops every run](lost-queue-shard-stops-every-run.md) | operator | fixed |
 | [Changes that the leader keeps lose their fork](leader-ended-apply-loses-its-fork.md) | other | fixed |
+| [A check passed when its git was cut short](check-passes-when-git-is-cut-short.md) | tools | fixed |
+| [An excluded path was a read](excluded-path-is-a-read.md) | tools | fixed |
+| [Pathspecs in any case missed files](pathspecs-in-any-case-miss-files.md) | tools | fixed |
+| [`--depends` missed some links](depends-misses-some-links.md) | tools | fixed |

@@ -37,7 +37,6 @@ func (b *Branch) Glob(pattern string) ([]Match, error) {
 		} else if !doublestar.ValidatePattern(pattern) {
 			return nil, doublestar.ErrBadPattern
 		}
-		const maxLinks = 40 // in a row, as on Linux
 		g := glob{Branch: b, next: []string{pattern}, tried: map[string]bool{}, found: map[string]bool{}}
 		for range maxLinks + 1 {
 			patterns := g.next
@@ -52,6 +51,8 @@ func (b *Branch) Glob(pattern string) ([]Match, error) {
 	})
 }
 
+const maxLinks = 40 // in a row, as on Linux
+
 // A glob gathers the matches of a pattern, and of those into which links turn it.
 type glob struct {
 	*Branch
@@ -65,12 +66,9 @@ func (g *glob) match(pattern string) error {
 	if err != nil {
 		return err
 	}
-	top := pattern
-	if !IsLiteral(pattern) {
-		top, _ = doublestar.SplitPattern(pattern)
-	}
-	if top == "." {
-		top, pattern = "", strings.TrimSuffix(pattern, ".")
+	top := topOf(pattern)
+	if top == "" {
+		pattern = strings.TrimSuffix(pattern, ".")
 	}
 	var visit func(path string, isDir, isLink, inside bool) error
 	visit = func(path string, isDir, isLink, inside bool) error {
@@ -104,6 +102,17 @@ func (g *glob) match(pattern string) error {
 	return visit(e.path, e.isDir(), e.isFile(), false)
 }
 
+// topOf returns the path under which all of a pattern's matches lie.
+func topOf(pattern string) string {
+	if !IsLiteral(pattern) {
+		pattern, _ = doublestar.SplitPattern(pattern)
+	}
+	if pattern == "." {
+		return ""
+	}
+	return pattern
+}
+
 // visitFile takes a file if it matches, and has the rest of each pattern tried beyond it if it is a link.
 func (g *glob) visitFile(file string, patterns []string, matches bool) error {
 	e, err := g.find(file, strict)
@@ -122,21 +131,49 @@ func (g *glob) visitFile(file string, patterns []string, matches bool) error {
 			return nil
 		}
 	}
-	text, err := g.content(e)
-	target := string(text)
-	if !path.IsAbs(target) {
-		target = path.Join(mountPoint, keys.Parent(file), target)
-	}
-	target, within := strings.CutPrefix(path.Clean(target)+"/", mountPoint)
-	if target = strings.TrimSuffix(target, "/"); err != nil || !within || !g.rules.CanRead(target) {
+	target, within, err := g.targetOf(file)
+	if err != nil || !within {
 		return err
 	}
 	for _, rest := range rests {
-		if pattern := path.Join(escapeWildcards.Replace(target), rest); !g.tried[pattern] && len(pattern) <= limits.PathLength {
+		pattern := path.Join(escapeWildcards.Replace(target), rest)
+		if !g.tried[pattern] && len(pattern) <= limits.PathLength && g.rules.CanSee(topOf(pattern)) {
 			g.tried[pattern], g.next = true, append(g.next, pattern)
 		}
 	}
 	return nil
+}
+
+// targetOf returns where a link leads, and whether that is in the workspace. Of the other links on the way, it follows
+// those that a ".." comes after.
+func (g *glob) targetOf(link string) (target string, within bool, err error) {
+	at, names := mountPoint+keys.Parent(link), []string{path.Base(link)}
+	for links := 0; len(names) > 0 && links <= maxLinks; {
+		name := names[0]
+		at, names = path.Join(at, name), names[1:]
+		target, within = strings.CutPrefix(at+"/", mountPoint)
+		target = strings.TrimSuffix(target, "/")
+		if !within || target == "" || !g.rules.CanRead(target) || name == ".." || links > 0 && !slices.Contains(names, "..") {
+			continue
+		}
+		e, err := g.find(target, strict)
+		if err != nil {
+			return "", false, err
+		}
+		if e.base.GetMode()&syscall.S_IFMT != agent.ModeLink {
+			continue
+		}
+		text, err := g.content(e)
+		if err != nil {
+			return "", false, err
+		}
+		if at = path.Dir(at); path.IsAbs(string(text)) {
+			at = "/"
+		}
+		names = append(strings.Split(string(text), "/"), names...)
+		links++
+	}
+	return target, within && len(names) == 0, nil
 }
 
 var escapeWildcards = strings.NewReplacer(`*`, `\*`, `?`, `\?`, `[`, `\[`, `{`, `\{`, `\`, `\\`)

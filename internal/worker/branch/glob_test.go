@@ -14,6 +14,7 @@ func TestAPatternReachesThroughLinksAndFolders(t *testing.T) {
 	b := w.Branch(branch.Options{})
 	for link, target := range map[string]string{
 		"now": "v2", "again": "/workspace/now", "app/lib": "../v2/[id]", "doc": "again/c.md", "loop": "loop/x", "out": "/v2", "up": "../v2",
+		"back": "app/lib/../c.md", "round": "round/../doc",
 	} {
 		must(t, shell(b, []string{"ln-s", target, link}))
 	}
@@ -22,6 +23,7 @@ func TestAPatternReachesThroughLinksAndFolders(t *testing.T) {
 		"v2/**.ts": "v2/[id]/b.ts v2/a.ts", "v2/**.{ts,js}": "v2/[id]/b.ts v2/a.ts", "v**b.ts": "v2/[id]/b.ts", "**.md": "v2/c.md",
 		"now/a.ts": "v2/a.ts", "again/*.ts": "v2/a.ts", "n*/*/b.ts": "v2/[id]/b.ts", "doc": "doc v2/c.md",
 		"app/**/*.ts": "app/d.ts v2/[id]/b.ts", "app": "app/d.ts app/lib v2/[id]/b.ts", "loop/y": "", "out/a.ts": "", "up/a.ts": "",
+		"back": "back v2/c.md", "round": "round",
 	} {
 		matches, err := w.Branch(branch.Options{}).Glob(pattern)
 		var paths []string

@@ -104,9 +104,17 @@ func (t *trunk) addMatch(to cone, glob string) error {
 			return err
 		}
 		for name, node := range tree {
-			if path := keys.Child(next[0], name); matchesGlob(glob, path) && (!node.IsTree() || path == glob) {
+			path := keys.Child(next[0], name)
+			matches := matchesGlob(glob, path)
+			if matches && (!node.IsTree() || path == glob) {
 				return t.addNamed(to, path)
-			} else if node.IsTree() {
+			}
+			if matches && !strings.ContainsAny(glob, "*?") { // it may be the directory's name in either case
+				if err := t.addNamed(to, path); err != nil {
+					return err
+				}
+			}
+			if node.IsTree() {
 				next = append(next, path)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
@@ -105,10 +106,28 @@ func attributesAbove(paths []string) (files []string) {
 	return slices.Compact(slices.Sorted(slices.Values(files)))
 }
 
-// globOf spells a pathspec as Request.Globs does, and reports whether it can.
+// allHaveMagic reports whether an option or a variable gives every pathspec a kind of magic.
+func (c *command) allHaveMagic(kind string) bool {
+	return slices.Contains(c.options, "--"+kind+"-pathspecs") || os.Getenv("GIT_"+strings.ToUpper(kind)+"_PATHSPECS") != ""
+}
+
+var letterOrClass = lazy.Regexp(`\\.|\[[^\]]+\]|[A-Za-z]`)
+
+// inEitherCase returns a wildcard that matches as a pathspec with the magic "icase" does.
+func inEitherCase(word string) string {
+	return letterOrClass().ReplaceAllStringFunc(word, func(part string) string {
+		if part[0] == '\\' {
+			return part
+		}
+		part = strings.Trim(part, "[]")
+		return "[" + strings.ToLower(part) + strings.ToUpper(part) + "]"
+	})
+}
+
+// globOf spells a pathspec as Request.Globs does, and reports whether it is a wildcard that can be.
 func (c *command) globOf(word string) (string, bool) {
-	dir, mark := c.dir, ""
-	if slices.Contains(c.options, "--glob-pathspecs") || os.Getenv("GIT_GLOB_PATHSPECS") != "" {
+	dir, mark, anyCase := c.dir, "", c.allHaveMagic("icase")
+	if c.allHaveMagic("glob") {
 		mark = "/"
 	}
 	if rest, fromTop := strings.CutPrefix(word, ":/"); fromTop {
@@ -121,22 +140,30 @@ func (c *command) globOf(word string) (string, bool) {
 				dir = confine.Workspace
 			case "glob":
 				mark = "/"
+			case "icase":
+				anyCase = true
 			default:
 				return "", false
 			}
 		}
 	}
+	if rest, fromTop := strings.CutPrefix(word, confine.Workspace+"/"); fromTop {
+		dir, word = confine.Workspace, "./"+rest
+	}
+	if anyCase {
+		word = inEitherCase(word)
+	}
 	glob, within := relative(resolve(dir, word))
-	return mark + glob, within && !strings.HasPrefix(word, ":")
+	return mark + glob, within && !strings.HasPrefix(word, ":") && strings.ContainsAny(word, "*?[")
 }
 
-// mustMatch reports whether a word is a wildcard at which git gives up unless the index has a match.
+// mustMatch reports whether git gives up at a wildcard unless the index has a match.
 func (c *command) mustMatch(word string) bool {
 	_, pathspecs := beforeDashes(c.args)
 	takesNoText := slices.Contains([]string{"add", "stage", "checkout", "restore"}, c.name)
 	i := slices.Index(c.args, word)
 	isNoMessage := (c.name == "stash" || c.name == "commit") && !slices.Contains(c.args, "save") && !hasOption(c.args[max(0, i-1):i], "-m", "--message")
-	return c.stages && (takesNoText || isNoMessage || slices.Contains(pathspecs, word)) && strings.ContainsAny(word, "*?[")
+	return c.stages && (takesNoText || isNoMessage || slices.Contains(pathspecs, word))
 }
 
 // reachedWords returns pathspecs that cover the directories of which the command needs every file.
@@ -176,7 +203,7 @@ func (c *command) pathspec(word string) (path string, within bool) {
 		dir, word = confine.Workspace, rest
 	} else if rest, literal := strings.CutPrefix(word, ":(literal)"); literal {
 		word = rest
-	} else if strings.HasPrefix(word, ":") || slices.Contains(c.options, "--icase-pathspecs") {
+	} else if strings.HasPrefix(word, ":") || c.allHaveMagic("icase") {
 		return "", true
 	}
 	if wild := strings.IndexAny(word, `*?[\`); wild >= 0 {
@@ -194,7 +221,7 @@ func (c *command) pathsOf(word string) (paths []string) {
 	}
 	add(relative(resolve(c.dir, word)))
 	add(c.pathspec(word))
-	if _, path, isMagic := strings.Cut(word, ")"); isMagic && strings.HasPrefix(word, ":(") {
+	if magic, path, isMagic := strings.Cut(word, ")"); isMagic && strings.HasPrefix(magic, ":(") && !strings.Contains(magic, "exclude") {
 		word = ":" + path
 	}
 	for range 2 { // the second is for :STAGE:PATH

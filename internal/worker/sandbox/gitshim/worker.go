@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
@@ -67,7 +69,7 @@ func (w *worker) call(name string, request *gitcall.Request) (*gitcall.Reply, er
 // A gate such as `git diff origin/master | xargs lint` ignores git's exit code, and would pass having linted nothing.
 func (c *command) reportFailure(err error) error {
 	exit, fromGit := err.(*exec.ExitError) //nolint:errorlint // a wrapped one is a failure of ours
-	if err == nil || fromGit && (!c.asks || !isFatal(exit)) {
+	if err == nil || fromGit && (!c.asks || !isFatal(exit) || c.wasDismissed(exit)) {
 		return err
 	}
 	if _, failure := c.worker.send("unanswered", []byte("git "+c.name)); failure != nil {
@@ -76,12 +78,20 @@ func (c *command) reportFailure(err error) error {
 	return err
 }
 
-// dismissals are the signals by which a caller says that it wants no more answers.
-var dismissals = []syscall.Signal{syscall.SIGPIPE, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP}
+// wasDismissed reports whether a caller that wants no more answers stopped git: a helper that waits for questions, or
+// one whose output nobody reads any more. Any other was cut short, as by timeout(1).
+func (c *command) wasDismissed(exit *exec.ExitError) bool {
+	if !slices.Contains([]syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP}, exit.Sys().(syscall.WaitStatus).Signal()) {
+		return false
+	}
+	output := []unix.PollFd{{Fd: int32(unix.Stdout)}}
+	_, _ = unix.Poll(output, 0) // if it fails, the output counts as read
+	return readsNames(c.name, c.args) || slices.Contains(c.args, "--stdin") || output[0].Revents != 0
+}
 
 func isFatal(exit *exec.ExitError) bool {
 	status := exit.Sys().(syscall.WaitStatus)
-	return exit.ExitCode() == exitFatal || exit.ExitCode() == exitUsage || status.Signaled() && !slices.Contains(dismissals, status.Signal())
+	return exit.ExitCode() == exitFatal || exit.ExitCode() == exitUsage || status.Signaled() && status.Signal() != syscall.SIGPIPE
 }
 
 // monitor is git's fsmonitor hook, of version 2. It names the files that may have changed since it gave a token.
