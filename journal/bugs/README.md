@@ -722,3 +722,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An excluded path was a read](excluded-path-is-a-read.md) | tools | fixed |
 | [Pathspecs in any case missed files](pathspecs-in-any-case-miss-files.md) | tools | fixed |
 | [`--depends` missed some links](depends-misses-some-links.md) | tools | fixed |
+| [A dropped send disowned a standing receive](dropped-send-disowns-a-standing-receive.md) | record | fixed |
+| [A second drop forgot a send](second-drop-forgets-a-send.md) | record | fixed |
+| [A snapshot shows later commits in one second (open)](snapshot-shows-commits-in-one-second.md) | record | open |

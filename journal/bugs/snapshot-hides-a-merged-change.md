@@ -6,6 +6,6 @@
 
 **Cause.** Resuming moved the branch past the change, since its rule excused the read, and left nothing for a refresh to report.
 
-**Fix.** Wherever a branch passes such a change, it keeps the diff until the next refresh, and so do its snapshots. That costs a diff for each such file.
+**Fix.** Wherever a branch passes such a change, it keeps the diff until the next refresh, and so do its snapshots. That costs a diff for each such file: with six merged logs of 15 MB, on a busy machine, a run from a snapshot took 3.1 s instead of 0.06 s, and a conflict 2.4 s instead of 0.3 s.
 
 **Test.** `faults/record/snapshot-hides-a-merged-change.sh`, and `TestARefreshReportsEveryMergedChangeThatTheBranchHasPassed`.

@@ -55,7 +55,12 @@ func (b *Branch) owes(item *debt) bool {
 // only for the change that was reported, so a later one is still to be told.
 func (b *Branch) dropPaid(wanted func(*debt) bool) {
 	b.forgotten = slices.DeleteFunc(b.forgotten, func(d *debt) bool {
-		if d.silent || b.owes(d) || wanted(d) {
+		if d.silent || b.owes(d) {
+			return false
+		} else if wanted(d) {
+			if !b.standIn && slices.ContainsFunc(b.data.byName[d.Path], isReceive) { // that part has been made again
+				d.omitReceives()
+			}
 			return false
 		}
 		e := b.paths[d.Path]

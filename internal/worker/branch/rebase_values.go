@@ -80,10 +80,25 @@ func (r *rebase) dropValues(d *debt, drops func(*pb.Mutation) bool) error {
 		r.space.dropped += int64(m.SizeVT())
 	}
 	if len(changes) > 0 {
-		r.droppedAt(d.Path, r.seen).Changes = changes
+		dropped := r.droppedAt(d.Path, r.seen)
+		if len(writtenNames(r.data.byName[d.Path])) == 0 { // a receive does not take the place of earlier sends
+			changes = append(changes, slices.DeleteFunc(dropped.Changes, isReceive)...)
+		}
+		dropped.Changes = changes
 	}
 	r.data.cancel(d.Path, drops)
 	return nil
+}
+
+func isReceive(m *pb.Mutation) bool { return m.Op == pb.Mutation_RECEIVE }
+
+// droppedReceive begins the line that hands a receive back.
+const droppedReceive = "# received the oldest "
+
+// omitReceives takes the dropped receives out of a debt's report.
+func (d *debt) omitReceives() {
+	lines := slices.DeleteFunc(strings.SplitAfter(d.OwnDiff, "\n"), func(line string) bool { return strings.HasPrefix(line, droppedReceive) })
+	d.OwnDiff = strings.Join(lines, "")
 }
 
 func (r *rebase) ownValueDiff(name string, m *pb.Mutation) (string, error) {
@@ -91,7 +106,7 @@ func (r *rebase) ownValueDiff(name string, m *pb.Mutation) (string, error) {
 	case pb.Mutation_ADD_COUNTER:
 		return fmt.Sprintf("# added %d\n", m.Amount), nil
 	case pb.Mutation_RECEIVE:
-		return fmt.Sprintf("# received the oldest %d\n", m.Amount), nil
+		return fmt.Sprintf("%s%d\n", droppedReceive, m.Amount), nil
 	case pb.Mutation_SEND:
 		return r.own.texts(name, nil, asLine(m.Value, true)), nil
 	}
