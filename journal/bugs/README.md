@@ -725,3 +725,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A dropped send disowned a standing receive](dropped-send-disowns-a-standing-receive.md) | record | fixed |
 | [A second drop forgot a send](second-drop-forgets-a-send.md) | record | fixed |
 | [A snapshot shows later commits in one second (open)](snapshot-shows-commits-in-one-second.md) | record | open |
+| [A conflict at its first chunk ended a large revert](first-chunk-ends-a-revert.md) | other | fixed |

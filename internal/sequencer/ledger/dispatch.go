@@ -60,6 +60,8 @@ func (l *Leader) decideForAttempt(c *call) {
 		l.answer(c, l.scheduler.started(r))
 	case attempt.Number != r.attempt() || r.between() && request.GetRetry() == nil:
 		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
+	case request.GetAddChunk() != nil && int(request.GetAddChunk().Number) < len(r.chunks):
+		l.answer(c, &pb.Response{}) // a conflict would say that it had not been logged
 	case r.state == breached && request.GetRetry() == nil:
 		l.answer(c, breach(r))
 	case c.malformed != nil:

@@ -70,6 +70,7 @@ func (s *session) logChunk(effects *branch.Effects) error {
 	response, err := s.stageAndCall(s.ctx, uploads, &chunk.Proofs, func() {}, &pb.Request{Call: &pb.Request_AddChunk{AddChunk: chunk}})
 	s.staged = staging{} // those bodies are the chunk's now, even if others have the same bytes
 	if err == nil && response.Status == pb.Response_CONFLICT {
+		s.chunks.Store(chunk.Number) // it was not logged, so a rival that passed just before the first costs only an attempt
 		return &branch.Conflict{Stale: response.Stale}
 	}
 	return err
