@@ -4,12 +4,12 @@
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib.sh"
 up
-land 'echo opened > ledger'
-printf '[[merge]]\npath = "ledger"\nrule = "append"\ncheck = "true"\n' >policy.toml
+land 'seq 20 > ledger'
+printf '[[merge]]\npath = "ledger"\nrule = "lines"\ncheck = "true"\n' >policy.toml
 must by policy set policy.toml
 once() { [ "$(by cat ledger | grep -c "$1")" = 1 ] || fail "$2, the ledger has: $(by cat ledger | xargs)"; }
 review() {
-	must by run --dry-run --id "$1" -- sh -c "echo $1 >> ledger"
+	must by run --dry-run --id "$1" -- sed -i "1a $1" ledger
 	must by export --git mirror --run "$1"
 	land 'echo audited >> ledger'
 }
