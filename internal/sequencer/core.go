@@ -58,11 +58,11 @@ type Core struct {
 	log    *wal.Log
 	group  *consensus.Node
 
-	replica  replica
-	term     *term // nil unless the core leads, and its ledger has caught up
-	followed bool  // it has heard from another leader
-	snapshot snapshot
-	replies  []ledger.Reply // to send at the end of Advance
+	replica   replica
+	term      *term  // nil unless the core leads, and its ledger has caught up
+	firstTerm uint64 // of the first leader that it has known since it started
+	snapshot  snapshot
+	replies   []ledger.Reply // to send at the end of Advance
 
 	parsed logfeed.Recent // for the feed
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,19 +23,20 @@ const (
 // replica is the ledger's state as the committed log determines it. Replaying happens on another thread, which
 // owns the state meanwhile, so that even a rebuild from the snapshot holds up no vote or acknowledgement.
 type replica struct {
-	state     *ledger.State // nil until it is restored, and during a replay
-	index     uint64        // of the last entry applied
-	trimBelow uint64
-	replaying bool
-	warm      bool
-	rested    bool   // no tick has come since it last caught up
-	indexed   func() // waits for the last job of indexing, if there was one
+	state      *ledger.State // nil until it is restored, and during a replay
+	index      uint64        // of the last entry applied
+	acceptedIn uint64        // the term of the last entry applied that accepts a run
+	trimBelow  uint64
+	replaying  bool
+	warm       bool
+	rested     bool   // no tick has come since it last caught up
+	indexed    func() // waits for the last job of indexing, if there was one
 }
 
 // follow keeps the replica up with the log, and starts a term once an elected node has applied all of it.
 func (c *Core) follow(now time.Time) {
-	if leader := c.group.LeaderAddress(); leader != "" && leader != c.config.Self.Address {
-		c.followed = true
+	if c.firstTerm == 0 && c.group.LeaderAddress() != "" {
+		c.firstTerm = c.group.Status().Term
 	}
 	r := &c.replica
 	if r.replaying {
@@ -50,7 +52,7 @@ func (c *Core) follow(now time.Time) {
 		}
 	} else if number != 0 && r.index == c.group.Last() {
 		options := c.config.Ledger
-		options.FromDisk = !c.followed
+		options.FromDisk = r.acceptedIn < c.firstTerm
 		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, options)}
 		c.group.Confirm() // sends heartbeats, for the pulse to repeat if the very first call is a long one
 		c.config.Logger.Info("leading", "term", number, "head", r.state.Head())
@@ -115,7 +117,7 @@ func (r *replica) apply(entries []*raftpb.Entry, pipeline Pipeline, beside besid
 		for _, replay := range p.replays {
 			r.state.Replay(replay)
 		}
-		r.index, logged = p.last, logged+p.cost
+		r.index, r.acceptedIn, logged = p.last, max(r.acceptedIn, p.acceptedIn), logged+p.cost
 		if r.state.Unindexed() > pipeline.IndexChanges {
 			r.startIndexing(beside)
 		}
@@ -134,11 +136,12 @@ func (r *replica) startIndexing(beside besideFunc) {
 
 // A part is some entries in a row, which one thread decodes. Its other fields are set once wait has returned.
 type part struct {
-	wait    func()
-	replays []ledger.Replay
-	last    uint64
-	cost    int
-	err     error
+	wait       func()
+	replays    []ledger.Replay
+	last       uint64
+	acceptedIn uint64
+	cost       int
+	err        error
 }
 
 // startDecoding cuts entries into parts of about so many bytes. Fewer bytes in all are decoded when they are waited for.
@@ -169,6 +172,9 @@ func (p *part) decode(entries []*raftpb.Entry) {
 		if err := batch.UnmarshalVT(entry.Data); err != nil {
 			p.err = fmt.Errorf("decoding committed entry %d: %w", p.last, err)
 			return
+		}
+		if slices.ContainsFunc(batch.Records, func(record *pb.Record) bool { return record.GetAccepted() != nil }) {
+			p.acceptedIn = entry.GetTerm()
 		}
 		p.replays = append(p.replays, ledger.NewReplay(p.last, batch))
 		p.cost += logCost(entry.Data)

@@ -726,3 +726,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A second drop forgot a send](second-drop-forgets-a-send.md) | record | fixed |
 | [A snapshot shows later commits in one second (open)](snapshot-shows-commits-in-one-second.md) | record | open |
 | [A conflict at its first chunk ended a large revert](first-chunk-ends-a-revert.md) | other | fixed |
+| [A second leader did not wait for the stores](second-leader-skips-the-witnesses.md) | ledger | fixed |
