@@ -69,6 +69,7 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		{"git reset -q v1; git status -s -- still", "still/f"},
 		{"git checkout -q v1; git reset --soft main; git status -s", "still/f"},
 		{"git checkout -qb old v1; git commit --allow-empty -m Mine; git diff --name-only old main", ".gitignore"},
+		{"git checkout -q HEAD~1; git checkout main -- $(git show --name-only --format= main); git status -s", ".gitignore"},
 		{"git checkout v1 -- a/b/c; git status -s", "a/b/c/new"},
 		{"export GIT_INDEX_FILE=/tmp/index; git read-tree v1; git diff --cached --name-only", ".gitignore"},
 		{"echo $(git rev-parse HEAD v1) | git diff-tree --stdin --name-only", ".gitignore"},
@@ -245,6 +246,7 @@ func TestATreeThatAnotherProgramOpensIsARead(t *testing.T) {
 	c := upSmall(t)
 	c.deepClone()
 	const commit = "echo mine >> d/f; git commit -qam Mine; "
+	const history = "GIT_ALTERNATE_OBJECT_DIRECTORIES=/workspace/.git/branchyard/objects/history "
 	const hook = `printf '#!/bin/sh\n/usr/bin/git ls-tree HEAD z/' > .git/hooks/pre-commit; chmod +x .git/hooks/*; `
 	for _, look := range [][2]string{
 		{"/usr/bin/git ls-tree HEAD still/", "still/new"}, // which is as it was imported
@@ -262,6 +264,14 @@ func TestATreeThatAnotherProgramOpensIsARead(t *testing.T) {
 		{hook + commit, "z/newest"},
 		{"/usr/bin/git ls-files -s", "a/f.go"},
 		{"ln .git/index .git/twin; GIT_INDEX_FILE=.git/twin /usr/bin/git ls-files -s", "a/f.go"},
+		{"/usr/bin/git rev-parse HEAD:far", "far/x/y/f"},
+		{"/usr/bin/git ls-tree HEAD d/", "d/e/g.go"},
+		{commit + "/usr/bin/git ls-tree HEAD~1", "a/f.go"},
+		{history + "/usr/bin/git ls-tree --name-only HEAD still/", "still/newer"},
+		{history + "git grep line HEAD -- still", "still/f"},
+		{history + "git -c branchyard.history grep line HEAD -- a", "a/b/f"},
+		{"sed -i s/files/history/ .git/objects/info/alternates; git grep line HEAD -- still", "still/f"},
+		{"cat .git/branchyard/objects/history/pack/*.pack >/dev/null", "still/f"},
 		{"git worktree add -q /tmp/other; ls /tmp/other/a", "a/new"},
 	} {
 		if c.lookAndRefresh(readLoose+look[0], "echo 2 >> "+look[1]) == "" {
@@ -274,9 +284,9 @@ func TestATreeThatAnotherProgramOpensIsARead(t *testing.T) {
 	if got := c.lookAndRefresh("test -e .git/index", "echo 3 >> z/f"); got != "" {
 		t.Errorf("finding the index depends on:\n%s", got)
 	}
-	const looks = commit + "/usr/bin/git log; /usr/bin/git ls-tree HEAD d/; /usr/bin/git ls-tree HEAD~1; du -a .git\n" +
+	const looks = commit + "/usr/bin/git log; /usr/bin/git describe --tags; git -c alias.l=log l --stat; git blame top\n" +
 		"git rev-parse --git-path index; git worktree list"
-	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/f.go a/other d/e/g.go d/e/other"); got != "" {
+	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/f.go a/other d/e/g.go d/e/other d/other other"); got != "" {
 		t.Errorf("commands that open none of these directories depend on:\n%s", got)
 	}
 }

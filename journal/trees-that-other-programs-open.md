@@ -21,6 +21,8 @@ For any other name, or none, a tree is a read of its directory's names and files
 A tree does not say which directory it is. The worker knows that for the trunk's, and learns it for others from the commit or tree that names them.
 A tree of the run's own that no commit leads to, such as one from `write-tree`, counts as every directory. The ids of subdirectories remain history, as for the sandbox's git.
 
+That last part hid a read, and [was replaced](bugs/tree-id-is-no-read.md): any tree now reads the whole workspace.
+
 ## Cost
 
 Medians of five new runs, in ms, on this project's 2,400 files. Two clusters took turns on a machine with a load of 15 to 20.

@@ -4,8 +4,9 @@
 # Breaks: docs/git.md, "A stash stays behind. ... Merge, pick or apply those".
 # Cause: gitrepo/undone.go took every state from before a move for one that lacks the rival's change.
 # In `patch` and `worktree` the agent removes a rival's new file on purpose, and a program that may go back does the writing.
-# `unasked` is the control: it has what must still be refused.
-# Other cases: unasked patch worktree
+# `unasked`, `backwards` and `elsewhere` are the controls: they have what must still be refused.
+# In `unclear` git has printed the very patch that the agent then writes for itself.
+# Other cases: unasked patch worktree backwards elsewhere unclear
 # shellcheck disable=SC2016 # the sandbox's shell expands these
 HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
@@ -28,6 +29,20 @@ proceed='git add f; GIT_EDITOR=: git cherry-pick --continue'
 case ${CASE:-} in
 patch) lands true 'git diff $(cat /tmp/base) HEAD; diff -u new /dev/null | git apply -p0' 'echo rival >new' ;;
 worktree) lands true 'git worktree add -b w /tmp/w; git -C /tmp/w mv new moved; git -C /tmp/w commit -m Move; git merge w' 'echo rival >new' ;;
+unclear) lands true 'git diff HEAD $(cat /tmp/base); diff -u new /dev/null | git apply -p0' 'echo rival >new' ;;
+backwards)
+	for back in 'HEAD $b | git apply' '..$b | git apply' '-pR $b | git apply' '$b ^HEAD | git apply' '$b | git apply --rev' '$b | patch -tp1'; do
+		refused true 'b=$(cat /tmp/base); git diff '"$back" "$theirs"
+	done
+	;;
+elsewhere)
+	add='git worktree add -b w /tmp/w' merge='git -C /tmp/w commit -am Mine; git merge w'
+	for back in '/usr/bin/git -C /tmp/w checkout $b f' 'git diff $b | git -C /tmp/w apply -R' 'git show $b:f >/tmp/w/f' \
+		'echo $b..HEAD | /usr/bin/git -C /tmp/w revert -n --stdin'; do
+		refused true 'b=$(cat /tmp/base); '"$add; $back; $merge" "$theirs"
+	done
+	refused "$add" "git rev-parse main >.git/refs/heads/w; $merge" "$theirs"
+	;;
 unasked)
 	refused "$mine; git stash" '/usr/bin/git checkout stash -- f' "$theirs"
 	refused "$mine; git stash" '/usr/bin/git checkout stash -- f' 'chmod +x f'

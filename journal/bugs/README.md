@@ -650,7 +650,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Two runs both added one setting](one-setting-merges-twice.md) | merges | fixed |
 | [`set_entry` ruined an entry in an unusual form](set-entry-ruins-the-file.md) | merges | fixed |
 | [Shards move to stores that nobody reaches](shards-move-to-unreachable-stores.md) | stores | fixed |
-| [A hostile agent can read the repository unrecorded (open)](history-objects-are-no-read.md) | git | open |
+| [A hostile agent can read the repository unrecorded (partly open)](history-objects-are-no-read.md) | git | open |
 | [Git's index hid what would land](index-hides-what-lands.md) | git | fixed |
 | [Trees lack true ids (open)](trees-lack-true-ids.md) | git | open |
 | [A NUL in a message could forge an export's trailer](nul-forges-a-trailer.md) | other | fixed |
@@ -697,7 +697,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git archive` missed new attributes](archive-misses-new-attributes.md) | git-answers | fixed |
 | [`$BRANCHYARD_STALE` was cut in silence](stale-list-is-cut-in-silence.md) | repairs | fixed |
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
-| [A visit to an old commit widened later reads (partly open)](old-visit-widens-later-reads.md) | git | open |
+| [A visit to an old commit widened later reads](old-visit-widens-later-reads.md) | git | fixed |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |
 | [Shards moved to stores that no worker reached](shards-move-beyond-the-workers.md) | health | fixed |
 | [A few open pagers stopped `log`](stalled-readers-stop-the-log.md) | load | fixed |

@@ -1,4 +1,4 @@
-# A hostile agent can read the repository unrecorded (open)
+# A hostile agent can read the repository unrecorded (partly open)
 
 **Who found it.** The models that worked on [a renamed git](renamed-git-hides-a-read.md).
 
@@ -6,7 +6,10 @@
 
 **Cause.** Git runs in the agent's sandbox, so the agent can have whatever git has without a read. By reading the code, that includes the sparse index, the socket's calls, and a library preloaded into git.
 
-**Fix.** None. Closing them all means running git where the agent cannot reach it, though its hooks and aliases are the agent's own programs.
+**Fix.** Each lookup there now reaches the worker. A tree, a file or a pack is a read of the whole workspace, unless the sandbox's git has started that very process for a command that shows no unnamed content.
+The worker sees that in the process's first arguments. It costs a request for each object that `git log` opens.
+
+**Still open.** The sparse index, the socket's calls and a preloaded library. Closing them all means running git where the agent cannot reach it, though its hooks and aliases are the agent's own programs.
 Recording all that git opens would make `git status` conflict with every change beside the run's own.
 
-**Test.** `faults/run git/history-objects-are-no-read`, which is expected to fail.
+**Test.** `faults/run git/history-objects-are-no-read`, whose case `index` is expected to fail, and `TestATreeThatAnotherProgramOpensIsARead`.

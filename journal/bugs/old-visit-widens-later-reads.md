@@ -1,4 +1,4 @@
-# A visit to an old commit widened later reads (partly open)
+# A visit to an old commit widened later reads
 
 **Who found it.** A tester of the fix for [sameness-is-no-read](sameness-is-no-read.md), a model that wrote none of it. No release had the bug.
 
@@ -8,6 +8,6 @@
 
 **Fix.** It forgets the visit once a command ends with both `HEAD` and the files in the present. `--grep`, `-S` and `-G` are no formats.
 
-**Still open.** An edit during the visit, to a file that the visit changed, still looks like a soft reset.
+An edit during the visit, to a file that the visit changed, also looked like a soft reset. The worker now notes that the files went to the past with `HEAD`, and takes later changes for the agent's own.
 
 **Test.** `faults/run git/old-visit-widens-later-reads`.

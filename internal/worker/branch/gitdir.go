@@ -71,7 +71,7 @@ func (f FS) IsServed(path string) bool {
 
 // IsGitObject reports whether what a file is a read of depends on who opens it. Each lookup must reach NoteLookup.
 func (f FS) IsGitObject(path string) bool {
-	return (access.Within(path, gitcall.OwnObjects) || access.Within(path, gitcall.Files)) && f.Branch.repository != nil
+	return (access.Within(path, gitcall.OwnObjects) || access.Within(path, gitcall.Served)) && f.Branch.repository != nil
 }
 
 // NoteLookup comes before a program that has found a file by its path may open it.

@@ -25,7 +25,8 @@ const (
 	// Files is the one that git uses by itself. Reading a blob there is a read of the file.
 	Files = Served + "/files"
 	// History has the same objects, whose reads are not recorded, and the packs of an imported history.
-	// It is only for commands that show the content of no file but those that they name.
+	// It is only for commands that show the content of no file but those that they name. Any other
+	// program reads the whole workspace there.
 	History = Served + "/history"
 )
 
@@ -33,6 +34,14 @@ const (
 // a process when it runs another program, so no hook or alias inherits it. It has at most 15 bytes.
 // The worker believes it only of a child of the sandbox's git.
 const Program = "git-branchyard"
+
+// HistorySetting comes first among the options of a Program that is given History. Those of its caller come later.
+const HistorySetting = "branchyard.history"
+
+// MayUseHistory reports whether a Program's arguments start so.
+func MayUseHistory(words []string) bool {
+	return len(words) > 2 && words[1] == "-c" && words[2] == HistorySetting
+}
 
 // The calls. Each takes a Request and returns a Reply.
 const (

@@ -34,7 +34,6 @@ func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply
 		gitcall.Show: c.show, gitcall.Done: c.done,
 	}[name]
 	r.Branch.SyncGitDir()
-	r.foreign.ownPlaced.Store(false)
 	if err := answer(); err != nil {
 		return nil, err
 	}
@@ -63,7 +62,7 @@ func (r *Repository) changedFiles() ([]string, error) {
 
 // open records what the command reads by naming it, and moves the repository on if it must.
 func (c *call) open() error {
-	if err := c.takeFullIndex(c.current.Load()); err != nil {
+	if err := errors.Join(c.takeFullIndex(c.current.Load()), c.acceptOtherWorkTrees()); err != nil {
 		return err
 	}
 	var named []string
@@ -112,7 +111,7 @@ func (c *call) done() error {
 	if err := c.takeFullIndex(c.current.Load()); err != nil {
 		return err
 	}
-	return errors.Join(c.trackIndexed(), c.acceptStaged(), c.noteReturn())
+	return errors.Join(c.trackIndexed(), c.acceptStaged(), c.noteVisit())
 }
 
 // prepare moves the repository if the command would use a file that is newer in the branch. Its words may then name

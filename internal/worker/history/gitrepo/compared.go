@@ -79,6 +79,12 @@ func (c *call) headIsApart(t *trunk, namesPresent bool) (bool, error) {
 		old, errOld := c.nodeIn(base, path)
 		committed, err := c.nodeIn(head, path)
 		_, isOld := slices.BinarySearch(changed, path)
+		if isOld && c.pastFiles == base {
+			if namesPresent {
+				return true, nil
+			}
+			continue
+		}
 		isOld = isOld && (old.Mode == 0 && !c.hasFile(path) || c.matchesFile(gitformat.Entry{Path: path, Node: old}))
 		if err := errors.Join(err, errOld); isOld != (committed == old) || isOld && namesPresent || err != nil {
 			return true, err
@@ -94,26 +100,37 @@ func (c *call) noteHead(current *state) (err error) {
 		c.visited[head], err = true, c.take(pathBytes/4)
 	}
 	base, isPast, errWalk := new(c.newAges(current)).pastOf(head)
-	if isPast {
-		c.pastHead = base
-	}
+	c.rememberPast(base, isPast)
 	return errors.Join(err, errWalk)
 }
 
-// noteReturn forgets a visit to the past once both HEAD and the files are back. What then looks old is the agent's own change.
-func (c *call) noteReturn() error {
-	current := c.current.Load()
-	if c.pastHead == (gitformat.ID{}) {
-		return nil
-	}
-	if _, isPast, err := new(c.newAges(current)).pastOf(c.head()); isPast || err != nil {
+// noteVisit remembers that the files have gone to the past with HEAD, and forgets the visit once both are back. What then
+// looks old is the agent's own change.
+func (c *call) noteVisit() error {
+	current, head := c.current.Load(), c.head()
+	base, isPast, err := new(c.newAges(current)).pastOf(head)
+	if err != nil {
 		return err
 	}
-	apart, err := c.headIsApart(current.trunk, true)
-	if !apart && err == nil {
+	c.rememberPast(base, isPast)
+	apart, err := c.headIsApart(current.trunk, !isPast)
+	switch {
+	case apart || err != nil:
+		c.pastFiles = gitformat.ID{}
+	case !isPast:
 		c.pastHead = gitformat.ID{}
+	case head == base:
+		c.pastFiles = base
 	}
 	return err
+}
+
+func (r *Repository) rememberPast(base gitformat.ID, isPast bool) {
+	if isPast {
+		r.pastHead = base
+	} else {
+		r.pastFiles = gitformat.ID{}
+	}
 }
 
 // readCopied records the paths at which a command puts the past in the index or the files. Whatever it does not change

@@ -2,7 +2,6 @@ package gitrepo
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,8 +9,6 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
-	"github.com/branchyard/branchyard/internal/workspace/keys"
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // What git shows of a file or a directory is a read of it, whichever commit it comes from. A file's is recorded where
@@ -40,45 +37,6 @@ func (r *Repository) dependOn(paths ...string) error {
 		err = r.Branch.RefusePast(changed[i], shown)
 	}
 	return err
-}
-
-// dependOnDirectory is dependOn for a directory's names and for each of its files.
-func (r *Repository) dependOnDirectory(dir string) error {
-	rules := r.Rules()
-	if !rules.CanSee(dir) {
-		return nil
-	}
-	listed, err := r.asGit().List(dir)
-	if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR) {
-		return err
-	}
-	shown := r.shownVersion.Load()
-	kinds, err := r.kindsAt(shown, dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range listed {
-		if path := keys.Child(dir, entry.Name); r.Checkout != nil && r.Checkout.Side(path).Mode != 0 {
-			kinds[path] = pb.Entry_FILE
-		}
-	}
-	var files []string
-	for _, path := range slices.Sorted(maps.Keys(kinds)) {
-		if kinds[path] != pb.Entry_DIRECTORY && rules.CanRead(path) {
-			files = append(files, path)
-		}
-	}
-	changedNames, err := r.namesChangedSinceShown(ownNames(dir))
-	if err != nil {
-		return err
-	}
-	for batch := range slices.Chunk(append(files, changedNames...), lookupBatch) {
-		r.fs.Prefetch(slices.Clone(batch))
-		if err := r.dependOn(batch...); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // serveCopies serves every object that git has written in this run. Git prefers its own copy of one, and so would show

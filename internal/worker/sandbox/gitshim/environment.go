@@ -28,6 +28,8 @@ const (
 	settingsVariable   = "GIT_CONFIG_PARAMETERS"
 	// ownIndexVariable tells the index that this program gave git from one that git or a user chose.
 	ownIndexVariable = "BRANCHYARD_GIT_INDEX"
+	// hookVariable is set under a command that runs nothing of the agent's but hooks.
+	hookVariable = "BRANCHYARD_GIT_HOOK"
 )
 
 // These settings go with the worker's indexes, and outrank all others.
@@ -90,13 +92,16 @@ func (c *command) setEnvironment() (err error) {
 			return err
 		}
 	}
+	if _, isListed := listedTraits(c.name); isListed && c.name != "rebase" && !strings.HasPrefix(c.name, "bisect") {
+		os.Setenv(hookVariable, "1")
+	}
 	os.Unsetenv("GIT_DIR") // these two come back as options
 	os.Unsetenv("GIT_WORK_TREE")
 	c.useReplacements()
 	if os.Getenv("GIT_CONFIG_SYSTEM") == "" {
 		os.Setenv("GIT_CONFIG_SYSTEM", absolute(gitcall.Defaults))
 	}
-	if c.onlyNamed && os.Getenv(alternatesVariable) == "" {
+	if c.usesHistory() && os.Getenv(alternatesVariable) == "" {
 		os.Setenv(alternatesVariable, absolute(gitcall.History))
 	}
 	if _, err := os.Lstat(execPath); err != nil {
@@ -106,6 +111,9 @@ func (c *command) setEnvironment() (err error) {
 	}
 	return os.Setenv("GIT_EXEC_PATH", execPath)
 }
+
+// usesHistory reports whether git gets gitcall.History.
+func (c *command) usesHistory() bool { return c.onlyNamed && c.program != c.git }
 
 // describedName returns a link that gives git's process the name gitcall.Program. The trees that any other process
 // opens are reads. A script keeps its path, by which it may find the rest of git.

@@ -210,7 +210,11 @@ func (c *command) locationOptions() []string {
 }
 
 func (c *command) realGit(args ...string) *exec.Cmd {
-	return &exec.Cmd{Path: c.program, Args: slices.Concat([]string{c.git}, c.locationOptions(), args)}
+	start := []string{c.git}
+	if c.usesHistory() {
+		start = append(start, "-c", gitcall.HistorySetting)
+	}
+	return &exec.Cmd{Path: c.program, Args: slices.Concat(start, c.locationOptions(), args)}
 }
 
 func (c *command) process() process {
