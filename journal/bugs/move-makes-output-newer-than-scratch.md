@@ -8,6 +8,6 @@
 
 **Fix.** Where scratch folders come along, each write is loaded at the time that it had, so both keep their times. Commits since then are shown just before the first write, as in a branch that never moved. A snapshot with no such folders still loads its writes at the present, which leaves those commits their stored times.
 
-Moving the scratch files' times instead was rejected on paper: it would spoil every cache that records them.
+Moving the scratch files' times instead was rejected on paper: it would spoil every cache that records them. [Snapshots came to do so after all](snapshot-shows-commits-in-one-second.md).
 
 **Test.** `faults/mount/move-makes-output-newer-than-scratch.sh`, and `TestALoadedWriteKeepsItsPlaceAmongScratchFiles`. The test against a local folder loads in both ways.

@@ -1,4 +1,4 @@
-# A snapshot shows later commits in one second (open)
+# A snapshot shows later commits in one second
 
 **Who found it.** A tester of the fixes to refreshes and snapshots, a model that wrote none of the code.
 
@@ -6,6 +6,10 @@
 
 **Cause.** [Such a snapshot's writes now keep their times](move-makes-output-newer-than-scratch.md), so every later commit is shown just before the first of them.
 
-**Fix.** None yet. The other fix stays, since its bug needed no setting that the manual warns against. Moving the scratch files' times along with the writes would end both.
+**Fix.** A snapshot's writes are again loaded at the present. The kept files that were newer than the first write take their places among them, and the worker puts those times in the archive's headers.
+A branch that begins again beside files which are already unpacked gets the times of that first load. A move still keeps every time, since the same branch goes on.
+It costs a tool that records the times of kept files, such as `ninja`, one more build.
 
-**Test.** `faults/record/snapshot-shows-commits-in-one-second.sh`, which is expected to fail.
+**Test.** `faults/record/snapshot-shows-commits-in-one-second.sh` and `TestASnapshotsScratchFilesMoveToThePresentWithItsWrites`.
+
+Adding the snapshot's age to every time was rejected on paper. The first write would still lie as far back as the run had lasted, and so would the commits since then.

@@ -21,7 +21,7 @@ func (b *Branch) Load(saved *pb.SavedBranch) error {
 	if err := b.enter(nil); err != nil {
 		return err
 	}
-	err := b.load(saved, true)
+	err := b.load(saved, &ScratchTimes{inPlace: true})
 	b.options.Version, b.refreshes = saved.Origin, saved.Refreshes
 	return err
 }
@@ -30,10 +30,11 @@ func (b *Branch) Load(saved *pb.SavedBranch) error {
 // it returns those, and the branch stays at the saved version for its agent to refresh or repair.
 // The error is ErrForbidden if the tenant may no longer read something that the saved branch was shown.
 // It takes the place of whatever the branch has read and changed, in one step for any program that is running.
-func (b *Branch) Resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) (stale []*pb.Stale, err error) {
+// scratch is nil if no scratch folders come with it.
+func (b *Branch) Resume(saved *pb.SavedBranch, scratch *ScratchTimes, judge Judge) (stale []*pb.Stale, err error) {
 	refusal := b.changeAll(func() {
 		b.discard()
-		stale, err = b.resume(saved, besideScratch, judge)
+		stale, err = b.resume(saved, scratch, judge)
 		for _, e := range b.entries {
 			b.notice(e.path)
 		}
@@ -41,7 +42,7 @@ func (b *Branch) Resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) 
 	return stale, cmp.Or(refusal, err)
 }
 
-func (b *Branch) resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) (stale []*pb.Stale, err error) {
+func (b *Branch) resume(saved *pb.SavedBranch, scratch *ScratchTimes, judge Judge) (stale []*pb.Stale, err error) {
 	if err := b.beginCall(func() string { return "snapshot" }); err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (b *Branch) resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) 
 		return nil, err
 	}
 	quota := b.options.MaxReads
-	if err := b.load(saved, besideScratch); err != nil {
+	if err := b.load(saved, scratch); err != nil {
 		return nil, err
 	}
 	defer b.judgedBy(judge)()
@@ -67,7 +68,7 @@ func (b *Branch) resume(saved *pb.SavedBranch, besideScratch bool, judge Judge) 
 	}
 	b.discard()
 	b.guard.pinned, b.beganStale, b.options.MaxReads = true, true, quota
-	return conflict.Stale, b.load(saved, besideScratch)
+	return conflict.Stale, b.load(saved, scratch)
 }
 
 // reachHead moves a loaded branch to the head. After a *Conflict it is of no more use.
@@ -137,7 +138,7 @@ func DropGitDir(saved *pb.SavedBranch) {
 	saved.Entries = slices.DeleteFunc(saved.Entries, isOwnGitEntry)
 }
 
-func (b *Branch) load(saved *pb.SavedBranch, besideScratch bool) error {
+func (b *Branch) load(saved *pb.SavedBranch, scratch *ScratchTimes) error {
 	b.moveTo(saved.Version)
 	b.options.Version = saved.Version
 	restoreQuota := b.liftQuota()
@@ -151,7 +152,7 @@ func (b *Branch) load(saved *pb.SavedBranch, besideScratch bool) error {
 	if err != nil {
 		return err
 	}
-	b.loadTimes(saved, besideScratch)
+	b.loadTimes(saved, scratch)
 	if _, read := b.otherNames[keys.Policy()]; read {
 		b.pinned = b.world.Settings()
 	}

@@ -71,9 +71,9 @@ func TestARefreshWatchesAllUnderADirectoryThatWasMissing(t *testing.T) {
 // backedUp returns the branch of a run that starts from another's snapshot, after a backup has moved that to the head.
 func backedUp(t *testing.T, w *branchtest.Workspace, from *branch.Branch) *branch.Branch {
 	moved, b := w.Branch(branch.Options{Resumes: true}), w.Branch(branch.Options{Resumes: true})
-	_, err := moved.Resume(save(t, from), false, w)
+	_, err := moved.Resume(save(t, from), nil, w)
 	must(t, errors.Join(err, moved.OweStaleReads(w)))
-	_, err = b.Resume(save(t, moved), false, w)
+	_, err = b.Resume(save(t, moved), nil, w)
 	must(t, errors.Join(err, b.Inherit()))
 	return b
 }

@@ -91,10 +91,10 @@ func TestInheritedReadsAreValidated(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		c, b := runRace(t, r, branch.Guard{})
 		saved := save(t, b)
-		exact, err := c.live.Branch(branch.Options{Resumes: true}).Resume(saved, false, c.live)
+		exact, err := c.live.Branch(branch.Options{Resumes: true}).Resume(saved, nil, c.live)
 		must(t, err)
 		b = c.live.Branch(branch.Options{Resumes: true})
-		stale, err := b.Resume(saved, false, forgetful{c.live})
+		stale, err := b.Resume(saved, nil, forgetful{c.live})
 		must(t, err)
 		if len(stale) > 0 && len(exact) == 0 {
 			r.Fatalf("nothing has changed, but the stores found %v", stale)
@@ -129,7 +129,7 @@ func TestAnOldSnapshotsEditsMerge(t *testing.T) {
 	w.Commit(rival)
 
 	b = w.Branch(branch.Options{Resumes: true})
-	stale, err := b.Resume(saved, false, forgetful{w})
+	stale, err := b.Resume(saved, nil, forgetful{w})
 	must(t, err)
 	conflicts := w.Commit(b)
 	if files := w.Files(); files["a"] != "first\ntheirs\nours\n" || files["b/b"] != "one\n2\n3\n4\n5\n6\nseven\n" {
@@ -173,7 +173,7 @@ func TestASnapshotObeysTheTenantsLimitsAsTheyAreNow(t *testing.T) {
 		nil:                 {MaxReads: 3, Tenant: &api.Tenant{ReadPrefixes: []string{"open", "closed/c"}}},
 	} {
 		options.Resumes = true
-		if _, err := w.Branch(options).Resume(save(t, b), false, w); !errors.Is(err, want) {
+		if _, err := w.Branch(options).Resume(save(t, b), nil, w); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
@@ -201,7 +201,7 @@ func TestAnOldSnapshotConflictsWithAnEqualValue(t *testing.T) {
 		for _, commit := range commits[1:] {
 			land(t, w, commit)
 		}
-		if stale, err := w.Branch(branch.Options{Resumes: true}).Resume(save(t, b), false, forgetful{w}); len(stale) == 0 {
+		if stale, err := w.Branch(branch.Options{Resumes: true}).Resume(save(t, b), nil, forgetful{w}); len(stale) == 0 {
 			t.Errorf("%s was changed and is as before, and its read holds: %v", name, err)
 		}
 	}

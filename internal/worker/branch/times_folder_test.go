@@ -177,7 +177,7 @@ func (t *twins) step() {
 		if len(t.story)%2 == 0 {
 			must(t.T, t.b.Load(saved))
 		} else {
-			_, err := t.b.Resume(saved, false, t.w)
+			_, err := t.b.Resume(saved, nil, t.w)
 			must(t.T, err)
 		}
 	case "commit":

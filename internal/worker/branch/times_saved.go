@@ -21,8 +21,25 @@ func (b *Branch) saveTimes(saved *pb.SavedBranch) {
 	}
 }
 
+// ScratchTimes keeps the files of a snapshot's scratch folders in one order with its writes.
+type ScratchTimes struct {
+	// Saved has the times of files that are yet to be unpacked. They move to the present along with the writes.
+	Saved []int64
+
+	inPlace bool
+	loaded  map[int64]int64
+}
+
+// InPlace returns the ScratchTimes for files that keep the times which s gave them, or their saved ones if s is nil.
+func (s *ScratchTimes) InPlace() *ScratchTimes {
+	return &ScratchTimes{inPlace: true, loaded: cmp.Or(s, &ScratchTimes{}).loaded}
+}
+
+// Loaded returns what a saved time has become.
+func (s *ScratchTimes) Loaded(ns int64) int64 { return cmp.Or(s.loaded[ns], ns) }
+
 // A savedTime is the time that something had in a saved branch: an arrival, the committed file at an entry, or a file
-// of the branch's own. That has two if it has a date.
+// of the branch's own or in its scratch folders. That has two if it has a date.
 type savedTime struct {
 	ns      int64
 	arrival *pb.SavedArrival
@@ -31,22 +48,33 @@ type savedTime struct {
 	isDate  bool
 }
 
-// loadTimes makes the branch's writes again, in their saved order. Beside scratch folders, whose files keep their times,
-// each is made at the time that it had. Otherwise they are made now, which leaves later commits their stored times.
-func (b *Branch) loadTimes(saved *pb.SavedBranch, besideScratch bool) {
-	now := b.world.Now().UnixNano()
-	replays := besideScratch && saved.OwnTimesNs != 0 && saved.OwnTimesNs < now
+// loadTimes makes the branch's writes again, in their saved order. They are made now, which leaves later commits their
+// stored times. Only beside scratch files that are in place is each made at the time that it had among those.
+func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
+	scratch = cmp.Or(scratch, &ScratchTimes{})
+	now, began := b.world.Now().UnixNano(), scratch.Loaded(saved.OwnTimesNs)
+	replays := scratch.inPlace && began != 0 && began < now
 	if replays {
 		b.times.Issuer = nil
-		b.times.Resume(now, saved.OwnTimesNs, saved.Origin)
+		b.times.Resume(now, began, saved.Origin)
 		defer func() { b.times.replayedAt = 0 }()
 	}
 	all, ownFrom := b.savedTimes(saved)
+	movesScratch := false
+	for _, ns := range scratch.Saved {
+		if ownFrom <= ns && ns < now {
+			all, movesScratch = append(all, savedTime{ns: ns, file: &file{}}), true
+		}
+	}
+	if movesScratch {
+		scratch.loaded = map[int64]int64{}
+		defer func() { scratch.loaded[saved.OwnTimesNs] = b.times.OwnTimes() }()
+	}
 	slices.SortStableFunc(all, func(x, y savedTime) int { return cmp.Compare(x.ns, y.ns) })
 	var was, is int64 // the last time, in the saved branch and in this one
 	for _, t := range all {
 		if replays {
-			b.times.replayedAt = t.ns
+			b.times.replayedAt = scratch.Loaded(t.ns)
 		}
 		isOwn := t.ns >= ownFrom
 		switch {
@@ -73,6 +101,9 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, besideScratch bool) {
 			b.stamp(t.file)
 			is = b.placeOf(t.file)
 			t.file.mtimeNs = date
+		}
+		if movesScratch {
+			scratch.loaded[t.ns] = is
 		}
 		if was = t.ns; t.isDate {
 			t.file.mtimeNs = is

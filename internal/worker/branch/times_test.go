@@ -2,6 +2,7 @@ package branch_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,6 +63,36 @@ func TestALoadedWriteKeepsItsPlaceAmongScratchFiles(t *testing.T) {
 			t.Fatalf("the writes are %d and %d ns after a file that was made between them", before, after)
 		}
 	}
+}
+
+func TestASnapshotsScratchFilesMoveToThePresentWithItsWrites(t *testing.T) {
+	w := workspace(t)
+	b, scratch := w.Branch(branch.Options{}), &branch.ScratchTimes{}
+	for _, path := range []string{"a", "b", "c"} {
+		w.Pass(time.Second)
+		scratch.Saved = append(scratch.Saved, w.Now().UnixNano())
+		w.Pass(time.Second)
+		must(t, b.WriteFile(path, nil))
+	}
+	saved := save(t, b)
+	w.Pass(time.Minute)
+	land(t, w, write("later", "1"))
+	stored := timeOf(t, w.Branch(branch.Options{}), "later")
+	resume := func(beside *branch.ScratchTimes) {
+		w.Pass(time.Minute)
+		b := w.Branch(branch.Options{Resumes: true})
+		_, err := b.Resume(saved, beside, w)
+		must(t, err)
+		times := []int64{
+			scratch.Loaded(scratch.Saved[0]), timeOf(t, b, "later"), timeOf(t, b, "a"),
+			scratch.Loaded(scratch.Saved[1]), timeOf(t, b, "b"), scratch.Loaded(scratch.Saved[2]), timeOf(t, b, "c"),
+		}
+		if times[0] != scratch.Saved[0] || times[1] != stored || !slices.IsSorted(times) || len(slices.Compact(times)) < len(times) {
+			t.Errorf("a commit was stored at %d, and the times are %v", stored, times)
+		}
+	}
+	resume(scratch)
+	resume(scratch.InPlace())
 }
 
 func TestACommitAndItsCheckKeepTheOrderOfWrites(t *testing.T) {

@@ -25,7 +25,7 @@ func TestARefreshReportsEveryMergedChangeThatTheBranchHasPassed(t *testing.T) {
 				_, err = b.Repair(branch.Guard{Judge: w})
 			case "snapshot":
 				b = w.Branch(branch.Options{Resumes: true})
-				_, err = b.Resume(saved, false, w)
+				_, err = b.Resume(saved, nil, w)
 			default:
 				b = backedUp(t, w, b)
 			}

@@ -23,6 +23,8 @@ type origin struct {
 	repairs uint32
 	// attempt is the last in which a branch began.
 	attempt uint32
+	// scratchTimes are those of the current one's scratch folders.
+	scratchTimes *branch.ScratchTimes
 }
 
 // start is what a session keeps of the snapshot that it began with.
@@ -87,6 +89,9 @@ func (s *session) restore() error {
 	}
 	id, former := s.nextSnapshot(), s.origin
 	s.origin = origin{current: id, attempt: s.attempt.Load().Attempt}
+	if id == former.current {
+		s.origin.scratchTimes = former.scratchTimes
+	}
 	mended := s.mended.Swap(false)
 	defer func() { s.start.looks = s.branch.Looks() }()
 	if id == "" {
@@ -172,7 +177,8 @@ func (s *session) resume(saved *pb.SavedRun) ([]*pb.Stale, error) {
 	if err := s.pin(oldestVersion(saved)); err != nil { // every later session loads the snapshot anew
 		return nil, err
 	}
-	stale, err := s.branch.Resume(saved.Branch, len(saved.Scratch) > 0, judge{s})
+	s.origin.scratchTimes = s.scratchTimes(saved.Scratch)
+	stale, err := s.branch.Resume(saved.Branch, s.origin.scratchTimes, judge{s})
 	if err == nil && len(stale) == 0 { // a dropped write may be all that it owes
 		err = s.branch.Inherit()
 	}
@@ -272,7 +278,7 @@ func (s *session) adopt(saved *pb.SavedRun) (err error) {
 		s.mailboxes.Store(name, true)
 	}
 	s.start.scratch.close()
-	s.start.scratch, err = s.newArchive(PiecesOf(saved.Scratch))
+	s.start.scratch, err = s.newArchive(retimed(saved.Scratch, s.origin.scratchTimes))
 	return err
 }
 

@@ -154,7 +154,7 @@ func (s *story) backUp() {
 	}
 	must(saved.UnmarshalVT(pb.KeptMessage(body.Inline)))
 	b := s.workspace.Branch(branch.Options{Resumes: true})
-	stale, err := b.Resume(saved.Branch, false, s.workspace)
+	stale, err := b.Resume(saved.Branch, nil, s.workspace)
 	if must(err); len(stale) > 0 {
 		must(b.OweStaleReads(s.workspace))
 	}

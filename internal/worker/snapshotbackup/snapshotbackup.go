@@ -105,7 +105,11 @@ func (w *world) advance(ctx context.Context, name string, saved *pb.SavedRun) er
 		Searches: w.searches.For(name, memorypool.Share{}, func(time.Duration) {}),
 	})
 	defer b.Close()
-	stale, err := b.Resume(saved.Branch, len(saved.Scratch) > 0, w)
+	var scratch *branch.ScratchTimes
+	if len(saved.Scratch) > 0 {
+		scratch = scratch.InPlace()
+	}
+	stale, err := b.Resume(saved.Branch, scratch, w)
 	if err != nil {
 		return err
 	}
