@@ -13,6 +13,7 @@ func TestACheckThatMeetsALimitFails(t *testing.T) {
 	c.ok("tenant", "set", "default", "--max-processes", "40", "--scratch", "80MiB", "--memory", "128MiB")
 	for script, limit := range map[string]string{
 		"truncate -s 1073741825 big": "a file's size",
+		"truncate -s 100G big":       "a file's size",
 		`python3 -c 'import branchyard; branchyard.Branch().send("box", bytes(2 << 20))'`: "over a limit",
 
 		"head -c 90M /dev/zero >big":                     "files written",

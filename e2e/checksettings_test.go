@@ -91,3 +91,41 @@ func TestAnOpenBranchFollowsItsTenantsSecrets(t *testing.T) {
 		t.Errorf("a run from the snapshot ended with %v", receipt)
 	}
 }
+
+func TestAnEarlierCheckPassesOnWhatALaterOneLeaves(t *testing.T) {
+	c := up(t, oneOfEach...)
+	for _, test := range []struct{ own, required, failure, runs string }{
+		{"test -e d/old", "rm -f d/old", "The check", ""},
+		{"grep -q 1 new", "echo 2 >new", "The check", ""},
+		{"test -x tool", "chmod -x tool", "The check", ""},
+		{"test ! -e d/e/f", "mkdir -p d/e; touch d/e/f", "The check", ""},
+		{`test "$(ls d)" = old`, "touch d/more", "The check", ""},
+		{"! grep -r bad d", "echo bad >d/old", "The check", ""},
+		{"git diff --quiet HEAD~1 -- d", "echo 2 >d/old", "The check", ""},
+		{"! branchyard context get flag", "branchyard context put flag 1", "The check", ""},
+		{"grep -q 1 new && sed -i s/1/11/ new", "echo 2 >new", "The check", ""},
+		{"cat new", "echo 2 >new", "", "own required own"},
+		{"cat new", "date +%N >report", "", "own required"},
+		{"echo own >>log", "echo required >>log", "", "own required"},
+		{"cat new; echo raw >new", "echo formatted >new", "", "own required own required"},
+	} {
+		c.sh("rm -rf d new; mkdir d; echo 1 >d/old; touch tool; chmod +x tool")
+		c.ok("tenant", "set", "red", "--allow-apply", "--required-check", "")
+		dry := c.run("echo 1 >new", "--tenant", "red", "--dry-run")
+		c.ok("tenant", "set", "red", "--required-check", "echo ran:required; "+test.required)
+		receipt := decode[*api.Receipt](t, c.try("apply", dry.Id, "--json", "--tenant", "red", "--check", "echo ran:own; "+test.own).stdout)
+		if (receipt.Outcome == api.Committed) != (test.failure == "") || !strings.HasPrefix(receipt.Detail, test.failure) {
+			t.Errorf("%+v ended with %v", test, receipt)
+		} else if test.failure == "" {
+			var runs []string
+			for _, word := range strings.Fields(c.ok("logs", receipt.Id)) {
+				if name, found := strings.CutPrefix(word, "ran:"); found {
+					runs = append(runs, name)
+				}
+			}
+			if got := strings.Join(runs, " "); got != test.runs {
+				t.Errorf("%+v ran %s", test, got)
+			}
+		}
+	}
+}

@@ -1,5 +1,5 @@
 // Package snapshot lets an agent save its branch together with scratch folders. It runs inside the sandbox, so the
-// worker never opens an agent's scratch files or unpacks its archives.
+// worker never opens an agent's scratch files, and makes none from its archives.
 package snapshot
 
 import (
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -174,7 +175,7 @@ func (p *packer) addTree(path string, info fs.FileInfo) (err error) {
 }
 
 func (p *packer) count(bytes int64) error {
-	p.size += bytes
+	p.size += min(bytes, math.MaxInt64-p.size) // a file with holes may have any size
 	return limits.Check("the size of the folders to keep", p.size, limits.SnapshotBytes)
 }
 

@@ -484,6 +484,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A check repeated a clean report of vet's](check-repeats-cached-vet.md) | checks | fixed |
 | [A check with its own GOCACHE repeated a test's result](check-repeats-test-from-chosen-gocache.md) | checks | fixed |
 | [A check's writes missed their rule's check](check-rewrites-file-past-its-rule-check.md) | checks | fixed |
+| [A later check undid what an earlier one had passed on](later-check-undoes-an-earlier-one.md) | checks | fixed |
+| [A check passed after it met the limit on a file's size](check-passes-past-the-limit-on-file-size.md) | checks | fixed |
 | [A downloaded module kept another run's header](check-reuses-downloaded-module.md) | checks | fixed |
 | [A rule's new check was skipped](new-rule-check-is-skipped.md) | checks | fixed |
 | [A test poisoned the required check's cache](landed-test-poisons-the-check.md) | checks | fixed |
@@ -724,6 +726,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`--depends` missed some links](depends-misses-some-links.md) | tools | fixed |
 | [A dropped send disowned a standing receive](dropped-send-disowns-a-standing-receive.md) | record | fixed |
 | [A second drop forgot a send](second-drop-forgets-a-send.md) | record | fixed |
-| [A snapshot shows later commits in one second (open)](snapshot-shows-commits-in-one-second.md) | record | open |
+| [A snapshot shows later commits in one second](snapshot-shows-commits-in-one-second.md) | record | fixed |
 | [A conflict at its first chunk ended a large revert](first-chunk-ends-a-revert.md) | other | fixed |
 | [A second leader did not wait for the stores](second-leader-skips-the-witnesses.md) | ledger | fixed |

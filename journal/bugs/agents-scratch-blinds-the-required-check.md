@@ -13,5 +13,5 @@ It costs a check that meets a limit on purpose, such as a test that fills a disk
 
 **Test.** `faults/tenants/agents-scratch-blinds-the-required-check.sh`, `TestACheckThatMeetsALimitFails` and `TestTheAgentsScratchTakesNoRoomInACheck`.
 
-**What is left.** The kernel keeps no count of a process's own limits (open files, a file's size, and memory or processes without cgroups), nor of writes that a full volume refused.
-A first test made a file of 2 GiB, met `RLIMIT_FSIZE` before the mount saw it, and passed its check. The agent's branch also holds its memory while the check runs, which can fail a check but not pass one.
+**What is left.** The kernel keeps no count of a process's own limits (open files, and memory or processes without cgroups), nor of writes that a full volume refused.
+A first test made a file of 2 GiB, met `RLIMIT_FSIZE` before the mount saw it, and passed its check, so [that limit went](check-passes-past-the-limit-on-file-size.md). The agent's branch also holds its memory while the check runs, which can fail a check but not pass one.

@@ -123,6 +123,7 @@ type Branch struct {
 	guard  guardState
 	pauses pauses
 	times  times
+	sights Sights
 
 	debts
 	looks      uint64 // see Looks

@@ -2,6 +2,7 @@ package branch
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"syscall"
@@ -15,12 +16,16 @@ type Checkout struct {
 	branch *Branch
 	// committed has each path that the run changes, and its file when the check began. Nil stands for a removal.
 	committed map[string]*file
+	// values has the digests of the run's other changes, and writes is the last revision of its files.
+	values map[string][sha256.Size]byte
+	writes uint64
 }
 
 // NewCheckout takes the changes that a branch has so far for a commit. It fetches nothing, and records no read.
 func NewCheckout(b *Branch) (*Checkout, error) {
 	c := &Checkout{branch: b, committed: map[string]*file{}}
 	return c, b.do(nil, "check out", ".", func() (err error) {
+		c.values, c.writes, b.sights = b.data.digests(), b.times.writes, Sights{names: map[uint64]bool{}}
 		for _, e := range b.entries {
 			switch {
 			case !e.changed:
@@ -59,6 +64,7 @@ func (c *Checkout) copyOf(f *file) (*file, error) {
 func (c *Checkout) CommittedFiles() ([]string, error) {
 	b := c.branch
 	return call(b, nil, "list the changes in", ".", func() ([]string, error) {
+		b.sights.all = true
 		paths := slices.Sorted(maps.Keys(c.committed))
 		return slices.DeleteFunc(paths, func(path string) bool { return !b.rules.CanRead(path) }), nil
 	})
@@ -68,6 +74,7 @@ func (c *Checkout) CommittedFiles() ([]string, error) {
 func (c *Checkout) CommittedFile(path string) (before, after agent.Side, err error) {
 	b := c.branch
 	err = b.do(nil, "compare", path, func() (err error) {
+		b.sights.all = true
 		committed, found := c.committed[path]
 		if !found || !b.rules.CanRead(path) {
 			return syscall.ENOENT

@@ -99,6 +99,7 @@ func (b *Branch) read(key keys.Key, name string) error {
 		b.record(key, name)
 	}
 	b.pay(name)
+	b.see(name)
 	return nil
 }
 
@@ -190,6 +191,7 @@ func (b *Branch) getContext(key string) (value contextValue, err error) {
 		return value, err
 	}
 	name := contextKind + key
+	b.see(name)
 	if own := b.data.byName[name]; len(own) > 0 {
 		return contextValue{own[0].Value, own[0].Op == pb.Mutation_PUT_CONTEXT}, nil
 	}

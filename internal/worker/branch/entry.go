@@ -334,6 +334,7 @@ func (b *Branch) names(dir string) ([]Entry, error) {
 		}
 	}
 	b.pay(dir + "/")
+	b.see(dir + "/")
 
 	names := make([]Entry, 0, len(e.listing)+len(e.children))
 	for _, stored := range e.listing {

@@ -207,6 +207,7 @@ func (b *Branch) pay(name string) {
 
 // payPath is pay for a path that has been looked up.
 func (b *Branch) payPath(path string) {
+	b.see(path)
 	if b.pay(path); b.untold || len(b.forgotten) == 0 || b.paths[path] == nil {
 		return
 	}
@@ -281,6 +282,7 @@ func listingName(prefix string) string { return contextKind + keys.Parent(prefix
 
 // paySearch pays for the stale searches that had the same query.
 func (b *Branch) paySearch(spec *pb.Search) {
+	b.sights.all = true
 	b.owedSearches = slices.DeleteFunc(b.owedSearches, func(s *recordedSearch) bool {
 		return !b.untold && slices.EqualFunc(s.Spec.Query, spec.Query, slices.Equal)
 	})

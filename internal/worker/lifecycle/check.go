@@ -65,7 +65,7 @@ func (s *session) tryToLand(staged func()) error {
 		if len(checks) == 0 {
 			return s.submit(staged)
 		}
-		if err := s.checkAndSubmit(s, checks, staged); !errors.Is(err, errCheckAgain) {
+		if err := s.checkAndSubmit(s, &checking{due: checks}, staged); !errors.Is(err, errCheckAgain) {
 			return err
 		}
 		if err := s.resumeAfterCheck(); err != nil {
@@ -85,9 +85,10 @@ func (s *session) againWithRuleChecks() error {
 var errCheckAgain = errors.New("the checks run again")
 
 // checkAndSubmit runs the first of the checks on what the session before would land, then the rest, and submits the result.
-func (s *session) checkAndSubmit(before *session, checks []check, staged func()) error {
+func (s *session) checkAndSubmit(before *session, checks *checking, staged func()) error {
 	defer before.watch.pause()()
-	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !checks[0].own, checkedUnder: s.checkedUnder}
+	first := checks.due[0]
+	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !first.own, checkedUnder: s.checkedUnder}
 	c.ctx, c.stop = context.WithCancelCause(s.ctx)
 	defer c.stop(nil)
 	guard := c.guard()
@@ -101,14 +102,13 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 	defer c.branch.Close()
 	c.watch.resume()
 
-	var rest []check
-	if err = c.runCheck(checks[0]); err == nil {
-		rest, err = c.sealCheck(checks)
+	if err = c.runCheck(first); err == nil {
+		err = c.sealCheck(checks)
 	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {
-		err = s.blameMerge(c.branch.MergedUnder(checks[0].ofRule), failed)
+		err = s.blameMerge(c.branch.MergedUnder(first.ofRule), failed)
 	}
-	if err == nil && len(rest) > 0 {
-		err = s.checkAndSubmit(c, rest, staged)
+	if err == nil && len(checks.due) > 0 {
+		err = s.checkAndSubmit(c, checks, staged)
 	} else if err == nil {
 		err = c.submit(staged)
 	}

@@ -1,10 +1,13 @@
 package lifecycle
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
@@ -25,6 +28,24 @@ type check struct {
 	depth int
 }
 
+// A pass is a check that has exited 0, and has not been called for again.
+type pass struct {
+	check
+	sights branch.Sights
+	// found has what other checks had left when it began.
+	found results
+}
+
+// results has the digest of what the checks have left at each name that they changed.
+type results map[string][sha256.Size]byte
+
+// checking is how far the checks of one commit have come.
+type checking struct {
+	due     []check
+	passed  []pass
+	results results
+}
+
 func ruleCheck(command string) check {
 	return check{what: "A merge rule's check", argv: []string{"sh", "-c", command}, ofRule: command}
 }
@@ -36,6 +57,8 @@ func requiredCheck(argv []string) check {
 
 func (c check) isRequired() bool { return !c.own && c.ofRule == "" }
 func (c check) isEmpty() bool    { return len(c.argv) == 0 }
+
+func (c check) is(other check) bool { return c.own == other.own && c.ofRule == other.ofRule }
 
 // checksToRun returns the checks that the branch must pass, in order.
 func (s *session) checksToRun() ([]check, error) {
@@ -59,35 +82,75 @@ func (s *session) checksToRun() ([]check, error) {
 	return checks, err
 }
 
-// sealCheck seals the branch on which the first of some checks has passed, and returns those that must follow it.
-// What it has changed is to pass its rules' checks and the required one, as an agent's changes do.
-func (s *session) sealCheck(checks []check) (rest []check, err error) {
-	passed := checks[0]
+// sealCheck seals the branch on which the first of the due checks has passed, and leaves due those that must follow it.
+// What it has changed is to pass its rules' checks and the required one, as an agent's changes do, and any check that
+// has passed on something else there.
+func (s *session) sealCheck(checks *checking) error {
+	due, passed := checks.due, checks.due[0]
+	again, err := checks.pass(s.checkout)
+	if err != nil {
+		return err
+	}
 	commands, changed, err := s.checkout.RuleChecks()
 	if err == nil {
 		err = s.seal()
 	}
-	if err != nil || !changed {
-		return checks[1:], err
-	}
-	rest = slices.DeleteFunc(slices.Clone(checks[1:]), check.isRequired)
-	follow := func(next check) {
-		next.depth = passed.depth + 1
-		rest = append(rest, next)
+	if err != nil {
+		return err
 	}
 	for _, command := range commands {
-		if !slices.ContainsFunc(checks, func(c check) bool { return c.ofRule == command }) {
-			follow(ruleCheck(command))
+		if command != passed.ofRule {
+			again = append(again, ruleCheck(command))
 		}
 	}
-	if len(s.requiredCheck) > 0 && !passed.isRequired() {
-		follow(requiredCheck(s.requiredCheck))
+	if changed && len(s.requiredCheck) > 0 && !passed.isRequired() {
+		again = append(again, requiredCheck(s.requiredCheck))
 	}
-	if passed.depth >= mostRepeats && len(rest) >= len(checks) {
+	for _, next := range again {
+		next.depth = passed.depth + 1
+		checks.callFor(next)
+	}
+	if passed.depth >= mostRepeats && len(checks.due) >= len(due) {
 		const detail = "The checks keep changing each other's files, `%s` among them, so nothing was committed."
-		return nil, &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: fmt.Sprintf(detail, summary.ShellWords(passed.argv))}
+		return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: fmt.Sprintf(detail, summary.ShellWords(passed.argv))}
 	}
-	return rest, nil
+	return nil
+}
+
+// pass takes the checkout on which the first due check has passed. It returns the earlier ones that saw what that changed.
+func (c *checking) pass(checkout *branch.Checkout) (outdated []check, err error) {
+	latest := pass{c.due[0], checkout.Sights(), c.results}
+	var changes []branch.Change
+	if len(c.passed) > 0 {
+		changes, err = checkout.Changes()
+	}
+	c.results = results{}
+	maps.Copy(c.results, latest.found)
+	for _, change := range changes {
+		c.results[change.Name] = change.Result
+	}
+	for _, p := range c.passed {
+		if slices.ContainsFunc(changes, func(change branch.Change) bool {
+			return p.sights.Include(change) && p.found[change.Name] != change.Result
+		}) {
+			outdated = append(outdated, p.check)
+		}
+	}
+	c.due, c.passed = c.due[1:], append(c.passed, latest)
+	return outdated, err
+}
+
+// callFor makes a check due, if it is not. The required one stays last.
+func (c *checking) callFor(next check) {
+	c.passed = slices.DeleteFunc(c.passed, func(p pass) bool { return next.is(p.check) })
+	if slices.ContainsFunc(c.due, next.is) {
+		return
+	}
+	at := len(c.due)
+	if at > 0 && c.due[at-1].isRequired() {
+		at--
+	}
+	c.due = slices.Insert(c.due, at, next)
 }
 
 // stillUnchecked reports whether a commit that needed no check needs none under the current settings either.

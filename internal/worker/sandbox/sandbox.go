@@ -16,7 +16,6 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
-	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // shape is everything about a command that is fixed when its sandbox is made.
@@ -78,8 +77,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	setup := confine.Setup{Spare: r.spare, PackagedSettings: r.packagedSettings(), Features: confine.Features{
 		Mount: shape.mount, Proxy: shape.proxy, HoldAllocations: confine.CanHoldCalls(),
 		ScratchBytes: scratchInMemory(shape.limits),
-		FileBytes:    max(shape.limits.ScratchBytes, limits.FileSize) + 1, // those limits give the clearer errors
-		Processes:    uint64(shape.limits.Processes) + 1,                  // init
+		Processes:    uint64(shape.limits.Processes) + 1, // init
 	}}
 	if !r.groups.Enabled() {
 		setup.DataBytes = shape.limits.MemoryBytes

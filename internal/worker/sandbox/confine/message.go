@@ -50,7 +50,6 @@ type Features struct {
 	HoldAllocations bool
 	// ScratchBytes bounds the scratch space that is in memory.
 	ScratchBytes uint64
-	FileBytes    uint64
 	Processes    uint64
 	// DataBytes bounds each process's private memory, if it is not 0.
 	DataBytes uint64

@@ -184,7 +184,7 @@ func (p *plan) raiseLoopback() error {
 func (p *plan) setLimits(features *Features) error {
 	const openFiles = 16384
 	limits := map[int]uint64{
-		unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_FSIZE: features.FileBytes, unix.RLIMIT_NPROC: features.Processes,
+		unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_NPROC: features.Processes,
 	}
 	if features.DataBytes != 0 {
 		limits[unix.RLIMIT_DATA] = features.DataBytes
