@@ -53,6 +53,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [shutting-out-old-releases](shutting-out-old-releases.md) | How is an old program kept from doing harm? |
 | [cost-of-the-fixes-since-0.4](cost-of-the-fixes-since-0.4.md) | What did the later fixes cost, side by side with 0.4? |
 | [fencing-campaigns](fencing-campaigns.md) | What makes a pause hold, and a late call harmless? |
+| [translating-for-the-last-release](translating-for-the-last-release.md) | How does an old worker read what a new one has kept? |
 | [upgrade-order](upgrade-order.md) | In which order can the roles be upgraded while commits flow? |
 | [joining-and-rotating](joining-and-rotating.md) | Who signs the certificate of a worker that joins with a token, and how are credentials revoked? |
 | **Storage** | |

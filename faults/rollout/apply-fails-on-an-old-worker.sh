@@ -6,7 +6,8 @@
 # Cause (read): worker/builtin/apply.go, KeptFormat, and lifecycle/snapshot.go, saveRepair, write formats 3 and 4 before
 #   upgrade.Complete, and nothing keeps such runs from old workers.
 # Repeats: 3 of 3 in each case. CONTROL=1 upgrades the second worker too.
-# Other cases: snapshot
+# With CASE=rebased the branch goes on to edit another of the rival's files. Its work then has two forks, which 0.4's format cannot say.
+# Other cases: snapshot rebased
 . "$(dirname "$0")/../lib.sh"
 OLD=$(realpath "${BY_04:?set BY_04 to the binary of 0.4}")
 must "$OLD" up --sequencers 1 --stores 1 --gateways 1 --workers 2
@@ -16,7 +17,9 @@ must by node stop worker-2 # stopping one worker at a time decides where each ru
 id=$(by branch open) || exit 2
 must by branch exec "$id" -- sed -i s/old_name/new_name/ lib main
 land 'echo rival >>lib'
+[ "${CASE:-}" != rebased ] || land 'echo old_name >test'
 by branch commit "$id" >/dev/null 2>&1; [ $? = 6 ] || exit 2
+[ "${CASE:-}" != rebased ] || must by branch exec "$id" -- sed -i s/old_name/new_name/ test
 first=$(by branch snapshot "$id") || exit 2
 by branch close "$id" >/dev/null 2>&1
 second=$(by run --dry-run --from "$first" -- branchyard snapshot 2>/dev/null) || exit 2

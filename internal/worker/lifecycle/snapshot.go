@@ -170,7 +170,9 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 		return "", 0, fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 	}
 	s.dropGitWithSecret(saved)
-	encoded, err := pb.EncodeKept(saved)
+	loan := loan{share: s.host.Memory.For(s.spec.Tenant)}
+	defer loan.repay()
+	encoded, err := s.encodeSnapshot(saved, &loan)
 	if err != nil {
 		return "", 0, err
 	}
