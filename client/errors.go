@@ -18,6 +18,9 @@ var (
 	ErrUnavailable = errors.New("the cluster is unavailable")
 )
 
+// ErrUnknownToken is the ErrDenied of a token that the cluster has revoked, or never had.
+var ErrUnknownToken = fmt.Errorf("%w: unknown token", ErrDenied)
+
 // A RefusedError says that the cluster has accepted no run with a request's id, and when to try again.
 // A client that has reported an unknown outcome for an id never returns one for that id.
 type RefusedError struct {
@@ -79,7 +82,7 @@ func errorOfCode(code connect.Code, message string) error {
 		connect.CodeAlreadyExists:    ErrInvalid,
 		connect.CodeOutOfRange:       ErrInvalid,
 		connect.CodePermissionDenied: ErrDenied,
-		connect.CodeUnauthenticated:  ErrDenied,
+		connect.CodeUnauthenticated:  ErrUnknownToken,
 		connect.CodeUnavailable:      ErrUnavailable,
 		connect.CodeCanceled:         ErrUnavailable,
 		connect.CodeDeadlineExceeded: ErrUnavailable,

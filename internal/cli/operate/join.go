@@ -115,11 +115,11 @@ func (j *joining) join(ctx context.Context, dir string) (settings identity.Setti
 	if request.PublicKey, err = pki.PublicKey(key); err != nil {
 		return settings, "", fmt.Errorf("empty %s to join as a new worker: %w", dir, err)
 	}
-	joined, err := cluster.Join(ctx, request)
+	admitted, err := admission(ctx, cluster, request, filepath.Join(dir, fmt.Sprintf("JOINED-%.8x", pki.HashToken(token))))
 	if err != nil {
 		return settings, "", err
 	}
-	if err := json.Unmarshal(joined.Settings, &settings); err != nil {
+	if err := json.Unmarshal(admitted, &settings); err != nil {
 		return settings, "", err
 	}
 	if j.zone != "" {
@@ -129,6 +129,22 @@ func (j *joining) join(ctx context.Context, dir string) (settings identity.Setti
 	}
 	settings.Credentials.Key, settings.Joined, settings.Zone = key, true, j.zone
 	return settings, dir, j.chooseAddresses(&settings)
+}
+
+// admission returns the settings that a token earns, and saves them in a file. Once the token is revoked, they come
+// from there. Their certificate is good until the worker is removed or the certificate is retired, which each node checks.
+func admission(ctx context.Context, cluster *client.Client, request *api.JoinRequest, file string) ([]byte, error) {
+	joined, err := cluster.Join(ctx, request)
+	if err == nil {
+		return joined.Settings, renameio.WriteFile(file, joined.Settings, 0o600)
+	} else if !errors.Is(err, client.ErrUnknownToken) {
+		return nil, err
+	}
+	saved, errRead := os.ReadFile(file)
+	if errors.Is(errRead, fs.ErrNotExist) {
+		return nil, err
+	}
+	return saved, errRead
 }
 
 func (j *joining) spareFolder(cluster string) (string, error) {
