@@ -29,11 +29,19 @@ var (
 )
 
 // moveWhenStopping has an open branch leave once the worker is told to stop, unless cancel is called first.
+// A worker that is only drained has time, so there the branch leaves once no command is running.
 func (w *worker) moveWhenStopping(run *liveRun) (cancel func()) {
 	ctx, end := context.WithCancel(context.Background())
-	unregister := context.AfterFunc(w.serving, func() { w.moveAway(ctx, run) })
+	leave := sync.OnceFunc(func() { w.moveAway(ctx, run) })
+	unregister := context.AfterFunc(w.serving, leave)
+	unregisterDrain := context.AfterFunc(w.link.Drained(), func() {
+		if run.open.AwaitIdle(ctx) {
+			leave()
+		}
+	})
 	return func() {
 		unregister()
+		unregisterDrain()
 		end()
 	}
 }

@@ -155,6 +155,9 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 		return false
 	}
 	l.refusal.Store(nil)
+	if response.Draining {
+		l.noteDrain()
+	}
 	switch l.registration.Note(beat, response); {
 	case response.Status == pb.Response_FENCED && beat.First:
 		l.Poke()
@@ -245,6 +248,9 @@ func (l *Link) Heard() Heard { return *cmp.Or(l.heard.Load(), &Heard{}) }
 
 // Leased returns a context that ends when the current incarnation is given up for lost. It does not wait for that one to register.
 func (l *Link) Leased() context.Context { return l.currentLease().ctx }
+
+// Drained returns a context that ends when the node hears that it is being drained.
+func (l *Link) Drained() context.Context { return l.drained }
 
 // whyUnheard words the failure of a heartbeat. If the cluster refuses this node, that is also logged.
 func (l *Link) whyUnheard(err error) string {

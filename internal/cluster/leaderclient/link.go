@@ -39,6 +39,8 @@ type Link struct {
 	// left is closed once the leader has heard that the node is stopping.
 	left      chan struct{}
 	closeLeft sync.Once
+	drained   context.Context
+	noteDrain context.CancelFunc
 
 	heard  atomic.Pointer[Heard]
 	target atomic.Pointer[route]
@@ -90,6 +92,7 @@ type view struct {
 func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link {
 	l := &Link{node: n, done: ctx.Done(), report: report, poke: make(chan struct{}, 1), lease: newLease(n.Incarnation)}
 	l.left = make(chan struct{})
+	l.drained, l.noteDrain = context.WithCancel(context.Background())
 	l.view.Store(&view{&pb.Config{}, make(chan struct{})})
 	l.use.Store(new([]*pb.TenantUse))
 	l.target.Store(&route{Client: n.Peers.To(n.Settings.Sequencers[0].Address), leader: n.Settings.Sequencers[0].Address})

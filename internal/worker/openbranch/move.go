@@ -47,6 +47,20 @@ func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 	return asked.err
 }
 
+// AwaitIdle waits until no command is running. It reports false if the branch or ctx ends first.
+func (b *Branch) AwaitIdle(ctx context.Context) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.await(ctx, func() bool {
+		for _, c := range b.commands {
+			if c.process != nil {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // leave makes the move that was asked for, and reports whether the run has gone.
 //
 // No call is answered once it saves them. A caller that heard that a command had ended would count on effects which the
