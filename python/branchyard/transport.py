@@ -144,7 +144,7 @@ class Transport:
             resent = {"resent": True} if may_have_landed() and method == "Run" else {}
             exchange = self._begin(current, method, request | resent, None)
             try:
-                return self._await(current, exchange, silence, slow_tries)
+                return self._await(current, exchange, silence, slow_tries, bool(request.get("wait")))
             except ssl.SSLCertVerificationError as error:
                 raise final(ClusterError("unauthenticated", f"{host}:{port} cannot be trusted: {error}")) from error
             except Refused as refusal:
@@ -180,7 +180,7 @@ class Transport:
         body = json.dumps(_without_unset(request))
         return Exchange(lambda: self._connect(*address), self._headers, method, body, timeout)
 
-    def _await(self, gateway: int, exchange: Exchange, silence: float, slow_tries: list[Exchange]) -> Any:
+    def _await(self, gateway: int, exchange: Exchange, silence: float, slow_tries: list[Exchange], waits: bool) -> Any:
         """Return the reply to any try, unless another gateway, probed later, answers well before this one.
 
         A gateway that is paused or cut off keeps its sockets open, and only that tells it from one whose run is long.
@@ -191,7 +191,10 @@ class Transport:
                 for earlier in slow_tries:
                     if earlier.reply.done() and earlier.reply.exception() is None:
                         return earlier.reply.result()
-                if silence and time.monotonic() - exchange.started > silence:
+                elapsed = time.monotonic() - exchange.started
+                # A try that only waits is hung up on, so a gateway that lives first gets the time to say that it fails.
+                may_report = waits and elapsed < SERVED_SECONDS and self._served_at[gateway] > exchange.started
+                if silence and elapsed > silence and not may_report:
                     slow_tries.append(exchange)
                     raise TimeoutError("timed out")
                 if (rival := self._outrun(gateway, exchange)) is not None:
