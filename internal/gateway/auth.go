@@ -64,6 +64,8 @@ type caller struct {
 	refusal error
 	// A run that the workers have no room for goes to the durable queue, instead of being refused.
 	queuesIfBusy bool
+	// The caller is the Go client of an earlier release.
+	older bool
 	// The caller is the durable queue, with a run that is no campaign's.
 	waited bool
 	// Set for a worker that asks to join, which is no tenant.
@@ -95,6 +97,7 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 			return
 		}
 		who.queuesIfBusy = r.Header.Get(api.IfBusyHeader) == api.IfBusyQueue
+		who.older = fromOlderClient(r.Header)
 		if who.joinKey == nil { // Join looks at its token again itself
 			r.Body = &authenticatedBody{r.Body, g, token{who.token, who.roster}}
 		}

@@ -43,7 +43,22 @@ func (r *roster) checkReleases(call *http.Request) error {
 	return nil
 }
 
-// fromOlderCommand recognizes the Go client of an earlier release, as its command line sets it up.
+// checkMayImportAgain refuses an older client's second try at a folder's import, which would replace the commit that
+// the first lost to. A repository's import merges instead, and is known by reserving its notes.
+func (c *caller) checkMayImportAgain(wanted *api.ImportReservation) error {
+	if !c.older || len(wanted.ContextPrefixes) > 0 {
+		return nil
+	}
+	return failure(connect.CodeFailedPrecondition,
+		"the import lost to another commit, which this program would replace: import again if you mean that, and use one of 0.%d or later", upgrade.This)
+}
+
+// fromOlderClient recognizes the Go client of an earlier release.
+func fromOlderClient(header http.Header) bool {
+	return strings.HasPrefix(header.Get("User-Agent"), "connect-go/") && header.Get(api.ReleaseHeader) == ""
+}
+
+// fromOlderCommand recognizes that client as its command line sets it up.
 func fromOlderCommand(header http.Header) bool {
-	return strings.HasPrefix(header.Get("User-Agent"), "connect-go/") && header.Get(api.ReleaseHeader) == "" && header.Get(api.IfBusyHeader) == ""
+	return fromOlderClient(header) && header.Get(api.IfBusyHeader) == ""
 }
