@@ -315,30 +315,6 @@ func (g *gateway) askSchedulers(ctx context.Context, tenant string, runs uint32)
 	return all, whole
 }
 
-// refreshQueue reads the queue unless it has just been read. If the leader answers and the queue's stores do not,
-// what the gateway has been told since its last read must do, or one lost shard would stop every run.
-func (g *gateway) refreshQueue(ctx context.Context) error {
-	if !g.queue.WasRead() {
-		return g.queue.Sync(ctx, 0)
-	} else if g.queue.IsRecent() {
-		return nil
-	}
-	read := func() (answered bool, err error) {
-		soon, cancel := context.WithTimeout(ctx, queue.AnnounceWait)
-		defer cancel()
-		err = g.queue.Sync(soon, 0)
-		return err == nil || soon.Err() == nil, err
-	}
-	if answered, err := read(); answered {
-		return err
-	} else if _, err := g.head(ctx); err != nil { // it may have been this gateway that was cut off
-		return err
-	} else if answered, err := read(); answered {
-		return err
-	}
-	return ctx.Err()
-}
-
 // lookUpQueued asks nobody if the gateway has just read the queue, since it is told of additions.
 func (g *gateway) lookUpQueued(ctx context.Context, tenant, id string) (queue.Place, bool, error) {
 	if err := g.refreshQueue(ctx); err != nil {

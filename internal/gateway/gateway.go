@@ -49,6 +49,7 @@ type gateway struct {
 	pins    pins
 	polls   pollPacer
 	queue   *queue.Service
+	hearing hearing
 
 	self        atomic.Pointer[pb.Node]           // as the leader knows it
 	storesReach atomic.Int32                      // a storeclient.Reach

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
@@ -99,6 +97,7 @@ func (p queuePorts) Head(ctx context.Context) (version, index uint64, err error)
 	case !placed(p.g.link.Config()):
 		return 0, 0, unavailable("the cluster is waiting for its stores")
 	}
+	p.g.hearing.note(p.g.link.Config(), p.g.node.Name, position.Index)
 	return position.Head, position.Index, nil
 }
 
@@ -279,24 +278,4 @@ func (p queuePorts) Pass(ctx context.Context, tenant string, fence *pb.Fence, cl
 // Withdraw gives up on a silent worker, whose runs the leader refuses in their turn.
 func (p queuePorts) Withdraw(ctx context.Context, tenant string) {
 	_, _ = p.g.askQueues(ctx, listPatience, &pb.Queued{Tenant: tenant, Withdraw: true})
-}
-
-func (p queuePorts) Announce(ctx context.Context, place queue.Place) {
-	changed := &pb.QueueChanged{Tenant: place.Tenant, Campaign: place.Campaign}
-	ctx, cancel := context.WithTimeout(ctx, queue.AnnounceWait)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, n := range p.g.currentRoster().schedulers {
-		if n.Name != p.g.node.Name {
-			calls.Go(func() {
-				for {
-					_, err := queueChanged.Call(ctx, p.g.node.Peers.To(n.Address), changed)
-					if err == nil || !sleep.For(ctx, retryDelay) {
-						return
-					}
-				}
-			})
-		}
-	}
-	calls.Wait()
 }

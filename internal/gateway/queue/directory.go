@@ -30,6 +30,7 @@ type Directory struct {
 	syncing lock                      // guards this group, and is held to change the rest
 	synced  atomic.Uint64             // the first version that it lacks
 	readAt  atomic.Pointer[time.Time] // when the last whole read began
+	index   atomic.Uint64             // the log's, then
 	token   string                    // the root's, then
 	serial  uint32                    // of the last listing
 	byPlace map[Place]*listing
@@ -126,6 +127,9 @@ func (d *Directory) WasRead() bool { return d.synced.Load() > 0 }
 // IsRecent reports whether the last of them began to read within AnnounceWait. It needs WasRead.
 func (d *Directory) IsRecent() bool { return d.runtime.Since(*d.readAt.Load()) < AnnounceWait }
 
+// ReadIndex returns where the log was when the last of them began.
+func (d *Directory) ReadIndex() uint64 { return d.index.Load() }
+
 // Sync brings the directory up to a version, and to within AnnounceWait of the call. If no queue has changed, that takes one read.
 func (d *Directory) Sync(ctx context.Context, version uint64) error {
 	recently := d.runtime.Now().Add(-AnnounceWait)
@@ -141,7 +145,7 @@ func (d *Directory) Sync(ctx context.Context, version uint64) error {
 		return nil
 	}
 	began := d.runtime.Now()
-	head, _, err := d.storage.Head(ctx) // which serves those who wait their turn too
+	head, index, err := d.storage.Head(ctx) // which serves those who wait their turn too
 	if err != nil {
 		return err
 	}
@@ -156,6 +160,7 @@ func (d *Directory) Sync(ctx context.Context, version uint64) error {
 		d.token = token
 	}
 	d.readAt.Store(&began)
+	d.index.Store(index)
 	d.synced.Store(head + 1)
 	return nil
 }
