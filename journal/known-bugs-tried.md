@@ -14,6 +14,9 @@ A model that also wrote the fixes tried these. The labels are those of the list 
 | K15, K18 and K32 | Shown, and left: [the import](bugs/import-published-in-one-step.md), [the old command line](bugs/old-node-remove-hangs.md), [the judge](bugs/judge-is-lenient.md) |
 | K16 and K17, slow stores | Left: [the log](bugs/log-outgrows-a-slow-replica.md), [throughput](bugs/slow-stores-collapse.md) |
 | K20 | A stated limit |
+| Another sender of an id is refused, and the first request lands | By reading, the refusal is true when it is given, and the refused request never runs. Its sender sees the same if the other request is first sent just after. Not changed |
+| A client of 0.4 misses a conflict's reply | By reading, a repeated call gets the conflict again, so it takes a client that dies or gives up, and then commits anew. The worker cannot tell that from one that heard. Refusing every `Commit` without `confirms` would end old clients' open branches during the upgrade. Not changed |
+| `upgrade.NeededBy` | It is what refuses a gateway of 0.3, which would ignore `--auto-apply` and land the run unchecked. Asking before every run would cost each command a call. Kept |
 | K24, long runs beside a flood | `bench tidewater --scale 0.1 --duration 60s --drain 240s --seed 73117` on six workers, while another tenant kept 300 spinning dry runs in flight. All 23,888 runs that ought to land did, and no share fell short. Only 3 were long and 5 wide, and the flood committed nothing. One run |
 
 It also ran seeded comparisons on a real cluster, and found no fault with them:

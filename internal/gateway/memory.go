@@ -20,7 +20,8 @@ import (
 type use int
 
 const (
-	forRequests   use = iota // from their first byte until they are answered
+	forCopies     use = iota // other gateways' requests, which count as requests too
+	forRequests              // from their first byte until they are answered
 	forStreams               // the latest message from a client that sends many. Requests last too long to share with these
 	forTransfers             // transferBytes each
 	forReads                 // of up to batchBytes
@@ -42,7 +43,8 @@ type pools [uses]*budget.Pool
 // newPools leaves room for the copies that decoding, encoding and compressing make.
 func newPools(memory int64) *pools {
 	return &pools{
-		forRequests: budget.New(memory / 8), forStreams: budget.New(memory / 16), forTransfers: budget.New(memory / 4),
+		forCopies: budget.New(memory / 8), forRequests: budget.New(memory / 8),
+		forStreams: budget.New(memory / 16), forTransfers: budget.New(memory / 4),
 		forReads: budget.New(memory / 32), forLargeReads: budget.New(memory / 16), forAnswers: budget.New(memory / 32),
 	}
 }
@@ -110,6 +112,19 @@ func (a *account) release(first use) {
 	for u := first; u < uses; u++ {
 		_ = a.hold(u, 0) // less cannot fail
 	}
+}
+
+// shortages counts how often the tenant's calls have lacked room in the pools that this call's answer is in.
+// holds is false if it is in none.
+func (a *account) shortages() (count uint64, holds bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for u := forReads; u < uses; u++ {
+		if a.held[u] > 0 {
+			count, holds = count+a.pools[u].Shortages(a.tenant), true
+		}
+	}
+	return count, holds
 }
 
 // holdAnswer counts an answer that is ready, in place of the reads that made it.

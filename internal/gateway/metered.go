@@ -25,7 +25,7 @@ func metered(p *pools, next http.Handler) http.Handler {
 			}
 		}
 		r.Body = body
-		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, bodyKey{}, body)))
+		next.ServeHTTP(&yieldingWriter{ResponseWriter: w, account: a}, r.WithContext(context.WithValue(ctx, bodyKey{}, body)))
 	})
 }
 

@@ -25,6 +25,8 @@ type keptRequest struct {
 	request  *pb.Execute
 	placedOn string        // the address of the worker that was given it, if that is known
 	copyAt   atomic.Uint64 // the incarnation of another gateway that has the request, or 0
+	// copyBytes is what it has of the pool for copies, if it came from another gateway.
+	copyBytes int64
 }
 
 // A safety is how well a copy at one gateway guards against the loss of another. Higher is better.
@@ -108,9 +110,17 @@ func (g *gateway) giveCopy(kept *keptRequest, keepers []keeper) bool {
 func (g *gateway) tendCopies() {
 	for sleep.For(g.lifetime, copyCheckPeriod) {
 		keepers := g.keepers()
+		untaken := map[string]int{} // by tenant, a size that nobody took. A full keeper is not sent them all each time
 		for _, value := range g.standingBy.Range {
 			kept := value.(*keptRequest)
-			g.giveCopy(kept, saferThan(kept.copyAt.Load(), keepers))
+			safer := saferThan(kept.copyAt.Load(), keepers)
+			if len(safer) == 0 {
+				continue
+			}
+			owner, size := kept.request.Owner(), kept.request.SizeVT()
+			if failed, found := untaken[owner]; (!found || size <= failed/2) && !g.giveCopy(kept, safer) {
+				untaken[owner] = size
+			}
 		}
 		if g.self.Load().GetDraining() && !g.handedOver.Load() {
 			g.handedOver.Store(g.handOverAll(saferThan(0, keepers)))

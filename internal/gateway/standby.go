@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,10 +33,16 @@ type standByKey struct {
 // It has no deadline, since a large one takes as long as the link needs. It fails if the other falls silent.
 var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_over", From: []string{identity.Gateway}, FailFast: true}
 
+var errNoRoomForCopy = errors.New("the gateway has no more memory for copies of this tenant's requests")
+
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
 	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
-		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), placedOn: request.PlacedOn}
+		size := int64(request.SizeVT())
+		if !processPools()[forCopies].TryTake(request.Owner(), size) {
+			return nil, errNoRoomForCopy
+		}
+		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), placedOn: request.PlacedOn, copyBytes: size}
 		kept.copyAt.Store(request.AlsoKeptBy)
 		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, kept.request).keep(kept)
 		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
@@ -65,7 +72,9 @@ func (e *execution) standBy() {
 
 func (e *execution) keep(kept *keptRequest) {
 	g, key := e.gateway, standByKey{e.Request.Spec.Id, e.Request.Digest}
+	freeCopy := func() { processPools()[forCopies].Give(kept.request.Owner(), kept.copyBytes) }
 	if _, known := g.standingBy.LoadOrStore(key, kept); known {
+		freeCopy()
 		return
 	}
 	g.metrics.kept.Inc()
@@ -73,6 +82,7 @@ func (e *execution) keep(kept *keptRequest) {
 	memory.Force(owner, size) // it was accepted, so it can only keep later ones out
 	go func() {
 		defer g.metrics.kept.Dec()
+		defer freeCopy()
 		defer memory.Give(owner, size)
 		defer g.standingBy.Delete(key)
 		// Waiting at the worker costs one call, where the leader would have to be asked every few seconds.

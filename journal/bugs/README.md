@@ -680,12 +680,18 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A backup during the upgrade made a snapshot undo a commit](mixed-backup-makes-a-snapshot-undo-a-rival.md) | upgrade | fixed |
 | [A gateway of 0.4 showed half of some kept changes](old-gateway-shows-half-of-kept-changes.md) | upgrade | fixed |
 | [A mirror of 0.4 exported an LFS file's content](old-mirror-exports-lfs-content.md) | upgrade | fixed |
-| [A joined worker cannot restart once its token is revoked (open)](joined-worker-cannot-restart-after-revoke.md) | keys | open |
+| [A joined worker could not restart once its token was revoked](joined-worker-cannot-restart-after-revoke.md) | keys | fixed |
 | [A restored snapshot kept half of its work](restored-snapshot-keeps-half-under-a-new-ignore.md) | repairs | fixed |
 | [A revoked tenant held back `retain`](revoked-tenant-holds-back-retain.md) | retain | fixed |
 | [A revert in a tenant's name skipped its limits](revert-as-a-tenant-skips-its-limits.md) | tenants | fixed |
-| [A new worker's work fails on an old one (open)](apply-fails-on-an-old-worker.md) | upgrade | open |
-| [`git diff` makes records that 0.4 refuses (open)](git-diff-breaks-old-nodes.md) | upgrade | open |
+| [A new worker's work fails on an old one (partly open)](apply-fails-on-an-old-worker.md) | upgrade | partly open |
+| [`git diff` made records that 0.4 refuses](git-diff-breaks-old-nodes.md) | upgrade | fixed |
+| [Python's `wait()` never gave up](python-waits-for-ever.md) | clients | fixed |
+| [`node remove` waited for an idle open branch](remove-waits-for-an-idle-branch.md) | moves | fixed |
+| [Open pagers stopped their tenant's large reads](stalled-readers-stop-large-reads.md) | memory | fixed |
+| [Second copies passed a gateway's memory bound](second-copies-pass-the-memory-bound.md) | memory | fixed |
+| [A lost shard let a queued id start early](lost-shard-lets-a-queued-id-start.md) | queue | fixed |
+| [An old program's import replaced a later commit](old-import-replaces-the-winner.md) | upgrade | fixed |
 | [A check failed for stopping its own git](check-fails-for-stopping-git.md) | checks | fixed |
 | [A mode hid a file from a check](chmod-hides-a-file-from-the-check.md) | checks | fixed |
 | [`git grep` ignored its settings](git-grep-ignores-its-settings.md) | checks | fixed |

@@ -6,4 +6,4 @@
 - **Fix.** If that pool has no room, the page ends at 1 MiB, and counts as a small read.
 - **Test.** `faults/load/stalled-readers-stop-the-log.sh`.
 
-The tenant's reads of over 1 MiB still wait for its stalled ones.
+The tenant's reads of over 1 MiB were [a separate bug](stalled-readers-stop-large-reads.md).

@@ -13,6 +13,7 @@ type Pool struct {
 	mutex   sync.Mutex
 	free    int64
 	held    map[string]int64      // by the tenants that hold any
+	short   map[string]uint64     // see Shortages
 	waiting map[string]*list.List // of *waiter, for the tenants that have any
 }
 
@@ -23,7 +24,7 @@ type waiter struct {
 
 // New returns a pool of a size.
 func New(bytes int64) *Pool {
-	return &Pool{free: bytes, held: map[string]int64{}, waiting: map[string]*list.List{}}
+	return &Pool{free: bytes, held: map[string]int64{}, short: map[string]uint64{}, waiting: map[string]*list.List{}}
 }
 
 func (p *Pool) fits(tenant string, bytes int64) bool {
@@ -37,6 +38,7 @@ func (p *Pool) add(tenant string, bytes int64) {
 	p.free -= bytes
 	if p.held[tenant] += bytes; p.held[tenant] == 0 {
 		delete(p.held, tenant)
+		delete(p.short, tenant)
 	}
 }
 
@@ -49,6 +51,9 @@ func (p *Pool) TryTake(tenant string, bytes int64) bool {
 
 func (p *Pool) tryTake(tenant string, bytes int64) bool {
 	if p.waiting[tenant] != nil || !p.fits(tenant, bytes) {
+		if p.held[tenant] > 0 {
+			p.short[tenant]++
+		}
 		return false
 	}
 	p.add(tenant, bytes)
@@ -87,6 +92,13 @@ func (p *Pool) leave(tenant string, place *list.Element) {
 	if line.Remove(place); line.Len() == 0 {
 		delete(p.waiting, tenant)
 	}
+}
+
+// Shortages returns how often a tenant has found no room since it last held nothing.
+func (p *Pool) Shortages(tenant string) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.short[tenant]
 }
 
 // Force counts bytes that must be held, whether or not they fit.
