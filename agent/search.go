@@ -62,7 +62,7 @@ type Query struct {
 	Unnumbered bool
 	// Offsets reports where each line starts and each file's size, and Times reports when each file was changed.
 	Offsets, Times bool
-	// Versions reports, as each file's count, the version that last changed it.
+	// Versions reports, as each file's count, the version that last changed it. It implies Times, and takes no patterns.
 	Versions bool
 	// Portable leaves a file undecided if grep, git and rg may disagree about it, with each other or with package regexp.
 	// Spans extends that to which part of a line matches.

@@ -25,7 +25,7 @@ const (
 
 // Scan answers a ScanRequest.
 func (r *Replica) Scan(request *pb.ScanRequest) (*pb.ScanReply, error) {
-	compiled, err := search.Compile(request.Search)
+	compiled, err := search.CompileScan(request.Search)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", storeapi.ErrInvalid, err)
 	}

@@ -284,6 +284,6 @@ func listingName(prefix string) string { return contextKind + keys.Parent(prefix
 func (b *Branch) paySearch(spec *pb.Search) {
 	b.sights.all = true
 	b.owedSearches = slices.DeleteFunc(b.owedSearches, func(s *recordedSearch) bool {
-		return !b.untold && slices.EqualFunc(s.Spec.Query, spec.Query, slices.Equal)
+		return !b.untold && slices.EqualFunc(s.Spec.Query, spec.Query, slices.Equal) && (s.Spec.Versions == nil) == (spec.Versions == nil)
 	})
 }

@@ -94,7 +94,7 @@ func (b *Branch) SearchNames(query agent.Query) ([]agent.Hit, error) {
 
 // describe adds to a query whatever else decides its result.
 func (b *Branch) describe(query agent.Query) (*search.Search, *pb.Search, error) {
-	spec := &pb.Search{Query: query.Fields(), ObeysModes: query.Portable}
+	spec := search.SpecOf(query)
 	if tenant := b.rules.Tenant; !b.rules.CanRead("") {
 		spec.Readable = slices.Concat(tenant.ReadPrefixes, tenant.WritePrefixes)
 	}

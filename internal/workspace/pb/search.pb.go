@@ -35,7 +35,10 @@ type Search struct {
 	// In a commit: the sum of the SHA-256 of each hit of the result, as four little-endian numbers.
 	Sum []byte `protobuf:"bytes,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	// A file that its owner may not read is undecided.
-	ObeysModes    bool `protobuf:"varint,5,opt,name=obeys_modes,json=obeysModes,proto3" json:"obeys_modes,omitempty"`
+	ObeysModes bool `protobuf:"varint,5,opt,name=obeys_modes,json=obeysModes,proto3" json:"obeys_modes,omitempty"`
+	// Set if each file's count is its version. The query then asks for times, which is the nearest that release 0.4 knows.
+	// In a commit it is the total of those counts, and the sum leaves them out.
+	Versions      *uint64 `protobuf:"varint,6,opt,name=versions,proto3,oneof" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +106,13 @@ func (x *Search) GetObeysModes() bool {
 		return x.ObeysModes
 	}
 	return false
+}
+
+func (x *Search) GetVersions() uint64 {
+	if x != nil && x.Versions != nil {
+		return *x.Versions
+	}
+	return 0
 }
 
 // Searched says how far a worker has followed a commit's searches.
@@ -225,18 +235,20 @@ var File_branchyard_cluster_search_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_search_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/search.proto\x12\x12branchyard.cluster\"\xf3\x01\n" +
+	"\x1fbranchyard/cluster/search.proto\x12\x12branchyard.cluster\"\xa1\x02\n" +
 	"\x06Search\x12\x14\n" +
 	"\x05query\x18\x01 \x03(\fR\x05query\x12\x1a\n" +
 	"\breadable\x18\x02 \x03(\tR\breadable\x12H\n" +
 	"\fignore_files\x18\x03 \x03(\v2%.branchyard.cluster.Search.IgnoreFileR\vignoreFiles\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\fR\x03sum\x12\x1f\n" +
 	"\vobeys_modes\x18\x05 \x01(\bR\n" +
-	"obeysModes\x1a:\n" +
+	"obeysModes\x12\x1f\n" +
+	"\bversions\x18\x06 \x01(\x04H\x00R\bversions\x88\x01\x01\x1a:\n" +
 	"\n" +
 	"IgnoreFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"U\n" +
+	"\acontent\x18\x02 \x01(\fR\acontentB\v\n" +
+	"\t_versions\"U\n" +
 	"\bSearched\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05scope\x18\x02 \x03(\x06R\x05scope\x12\x19\n" +
@@ -274,6 +286,7 @@ func file_branchyard_cluster_search_proto_init() {
 	if File_branchyard_cluster_search_proto != nil {
 		return
 	}
+	file_branchyard_cluster_search_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -75,6 +75,10 @@ func (m *Search) CloneVT() *Search {
 		copy(tmpBytes, rhs)
 		r.Sum = tmpBytes
 	}
+	if rhs := m.Versions; rhs != nil {
+		tmpVal := *rhs
+		r.Versions = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -176,6 +180,9 @@ func (this *Search) EqualVT(that *Search) bool {
 		return false
 	}
 	if this.ObeysModes != that.ObeysModes {
+		return false
+	}
+	if p, q := this.Versions, that.Versions; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -295,6 +302,11 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Versions != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Versions))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ObeysModes {
 		i--
@@ -446,6 +458,9 @@ func (m *Search) SizeVT() (n int) {
 	}
 	if m.ObeysModes {
 		n += 2
+	}
+	if m.Versions != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Versions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -768,6 +783,26 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ObeysModes = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Versions = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1230,6 +1265,26 @@ func (m *Search) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ObeysModes = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Versions = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

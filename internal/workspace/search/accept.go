@@ -19,7 +19,7 @@ func (r *Result) Accept(ctx context.Context, source Source, earlier uint64, exch
 	given, now []agent.Hit, err error,
 ) {
 	var encoder hitEncoder
-	sum := hitSum(slices.Clone(r.Spec.Sum))
+	spec := r.Spec.CloneVT() // its clones, and a commit that was sent, have the one before
 	for paths := range slices.Chunk(slices.Sorted(maps.Keys(r.differing)), acceptBatch) {
 		olds, err := r.hitsAt(ctx, source, earlier, paths)
 		if err != nil {
@@ -38,19 +38,18 @@ func (r *Result) Accept(ctx context.Context, source Source, earlier uint64, exch
 				if maphash.Bytes(r.seed, encoder.encode(&old))|1 != p.given {
 					return nil, nil, fmt.Errorf("%s did not give the hit that %q has at version %d", r.Name(), path, earlier)
 				}
-				sum.add(encoder.encode(&old), -1)
+				encoder.addToSums(spec, old, -1)
 				given = append(given, old)
 			}
 			if p.given = 0; p.now != 0 && r.Keeps(path, news[i].Kind) {
 				p.given = p.now
-				sum.add(encoder.encode(&news[i]), 1)
+				encoder.addToSums(spec, news[i], 1)
 				now = append(now, news[i])
 			}
 			r.compare(path, p)
 		}
 	}
-	r.Spec = r.Spec.CloneVT() // its clones, and a commit that was sent, have the one before
-	r.Spec.Sum = sum
+	r.Spec = spec
 	return given, now, nil
 }
 

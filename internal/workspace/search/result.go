@@ -89,29 +89,31 @@ func Run(ctx context.Context, source Source, s *Search, spec *pb.Search, version
 	}
 	r.hits = make(map[string]fingerprint, len(hits))
 	var encoder hitEncoder
-	sum := make(hitSum, sha256.Size)
+	if r.Spec.Sum = make([]byte, sha256.Size); spec.Versions != nil {
+		r.Spec.Versions = new(uint64)
+	}
 	hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool {
 		if ctx.Err() != nil { // each path may be held against megabytes of ignore files
 			return true
 		}
-		encoded := encoder.encode(&hit)
-		p := fingerprint{now: maphash.Bytes(r.seed, encoded) | 1, isDir: hit.Kind == agent.HitDirectory}
+		p := fingerprint{now: maphash.Bytes(r.seed, encoder.encode(&hit)) | 1, isDir: hit.Kind == agent.HitDirectory}
 		if !r.leavesOut(hit.Path, hit.Kind) {
 			p.given = p.now
-			sum.add(encoded, 1)
+			encoder.addToSums(r.Spec, hit, 1)
 		}
 		r.hits[hit.Path] = p
 		return p.given == 0
 	})
-	r.Spec.Sum = sum
 	return r, hits, ctx.Err()
 }
 
-// A hitSum is as pb.Search.Sum.
-type hitSum []byte
-
-func (s hitSum) add(encoded []byte, times int64) {
-	hash, order := sha256.Sum256(encoded), binary.LittleEndian
+// addToSums counts a hit in a spec's Sum and Versions.
+func (e *hitEncoder) addToSums(spec *pb.Search, hit agent.Hit, times int64) {
+	if spec.Versions != nil {
+		*spec.Versions += uint64(times * hit.Count)
+		hit.Count = 0
+	}
+	s, hash, order := spec.Sum, sha256.Sum256(e.encode(&hit)), binary.LittleEndian
 	for i := 0; i < len(s); i += 8 {
 		order.PutUint64(s[i:], order.Uint64(s[i:])+uint64(times)*order.Uint64(hash[i:]))
 	}
@@ -121,16 +123,15 @@ func (s hitSum) add(encoded []byte, times int64) {
 // It is for a hit that nobody was shown. Either may have no kind.
 func (r *Result) Exchange(path string, given, now agent.Hit) {
 	var encoder hitEncoder
-	sum := hitSum(slices.Clone(r.Spec.Sum))
+	r.Spec = r.Spec.CloneVT() // its clones, and a commit that was sent, have the one before
 	if given.Kind != "" {
-		sum.add(encoder.encode(&given), -1)
+		encoder.addToSums(r.Spec, given, -1)
 	}
 	if now.Kind != "" {
-		sum.add(encoder.encode(&now), 1)
+		encoder.addToSums(r.Spec, now, 1)
 	}
 	p := r.hits[path]
-	r.Spec, p.given = r.Spec.CloneVT(), p.now // its clones, and a commit that was sent, have the one before
-	r.Spec.Sum = sum
+	p.given = p.now
 	r.compare(path, p)
 }
 
@@ -157,7 +158,7 @@ func (r *Result) scan(ctx context.Context, source Source) (hits []agent.Hit, err
 	for _, own := range r.Spec.IgnoreFiles {
 		r.setFile(own.Path, own.Content)
 	}
-	pages, err := source.Scan(ctx, r.Version, r.Spec)
+	pages, err := source.Scan(ctx, r.Version, forScan(r.Spec))
 	if err != nil {
 		return nil, err
 	}

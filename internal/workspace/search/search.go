@@ -59,8 +59,39 @@ func Compile(spec *pb.Search) (*Search, error) {
 	return s, nil
 }
 
+// SpecOf returns a query as it is stored.
+func SpecOf(query agent.Query) *pb.Search {
+	spec := &pb.Search{ObeysModes: query.Portable}
+	if query.Versions {
+		query.Versions, query.Times, spec.Versions = false, true, new(uint64)
+	}
+	spec.Query = query.Fields()
+	return spec
+}
+
+// forScan returns a search as stores are asked for it, with its versions among the arguments.
+func forScan(spec *pb.Search) *pb.Search {
+	if spec.Versions != nil {
+		spec = spec.CloneVT()
+		spec.Query = append(spec.Query, (&agent.Query{Versions: true}).Fields()...)
+	}
+	return spec
+}
+
+// CompileScan is Compile for a store. It goes by the arguments alone, since release 0.4 passes spec.Versions on unread.
+func CompileScan(spec *pb.Search) (*Search, error) {
+	if spec != nil && spec.Versions != nil {
+		spec = spec.CloneVT()
+		spec.Versions = nil
+	}
+	return Compile(spec)
+}
+
 // CompileNew is Compile for a search that an agent asks for now. Those in the history may be larger.
 func CompileNew(spec *pb.Search, query agent.Query) (*Search, error) {
+	if query.Versions && len(query.Patterns) > 0 {
+		return nil, fmt.Errorf("a search for versions takes no patterns: %w", syscall.EINVAL)
+	}
 	for _, glob := range slices.Concat(query.Globs, query.Where) {
 		if err := limits.Check("the length of a glob or test", int64(len(glob)), maxGlobSize); err != nil {
 			return nil, fmt.Errorf("%w: %w", err, syscall.EINVAL)
@@ -82,6 +113,7 @@ func (s *Search) compile(spec *pb.Search) (err error) {
 	if s.Query, err = agent.ParseQuery(spec.GetQuery()); err != nil {
 		return err
 	}
+	s.Versions = s.Versions || spec != nil && spec.Versions != nil
 	var globs []string
 	for _, glob := range s.Globs {
 		s.selective = s.selective || !strings.HasPrefix(glob, "!")

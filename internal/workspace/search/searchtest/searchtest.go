@@ -34,11 +34,11 @@ func File(content string) *pb.Entry {
 
 // Scan implements search.Source.
 func (v Versions) Scan(_ context.Context, version uint64, spec *pb.Search) ([]*pb.ScanReply, error) {
-	s, err := search.Compile(spec)
+	s, err := search.CompileScan(spec)
 	page := &pb.ScanReply{}
 	for path, entry := range v[version] {
 		if err == nil && path != s.Path && s.Covers(path) {
-			page.Untried = append(page.Untried, &pb.Entry{Name: path, Kind: entry.Kind, Mode: entry.Mode, Size: entry.Size, MtimeNs: entry.MtimeNs})
+			page.Untried = append(page.Untried, &pb.Entry{Name: path, Kind: entry.Kind, Mode: entry.Mode, Size: entry.Size, MtimeNs: entry.MtimeNs, Version: entry.Version})
 		}
 	}
 	return []*pb.ScanReply{page}, err
