@@ -12,4 +12,7 @@ It costs a tool that records the times of kept files, such as `ninja`, one more 
 
 **Test.** `faults/record/snapshot-shows-commits-in-one-second.sh` and `TestASnapshotsScratchFilesMoveToThePresentWithItsWrites`.
 
+At first the kept files followed a commit that was ahead of the clock, and so were newer than later edits in `/tmp`. `TestAFileAheadOfTheClockPutsNoScratchFileThere` shows that.
+Each refresh that brought changes still puts them up to a millisecond ahead.
+
 Adding the snapshot's age to every time was rejected on paper. The first write would still lie as far back as the run had lasted, and so would the commits since then.

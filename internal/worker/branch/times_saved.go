@@ -68,6 +68,7 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 	}
 	if movesScratch {
 		scratch.loaded = map[int64]int64{}
+		b.nextTime() // so that no commit takes them ahead of the clock, where the kernel's times would not follow
 		defer func() { scratch.loaded[saved.OwnTimesNs] = b.times.OwnTimes() }()
 	}
 	slices.SortStableFunc(all, func(x, y savedTime) int { return cmp.Compare(x.ns, y.ns) })

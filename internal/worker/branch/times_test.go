@@ -95,6 +95,24 @@ func TestASnapshotsScratchFilesMoveToThePresentWithItsWrites(t *testing.T) {
 	resume(scratch.InPlace())
 }
 
+func TestAFileAheadOfTheClockPutsNoScratchFileThere(t *testing.T) {
+	w := workspace(t)
+	for n := range 9 {
+		land(t, w, write("hot", fmt.Sprint(n)))
+	}
+	b := w.Branch(branch.Options{})
+	must(t, b.WriteFile("first", nil))
+	timeOf(t, b, "hot")
+	w.Pass(time.Second)
+	scratch := &branch.ScratchTimes{Saved: []int64{w.Now().UnixNano()}}
+	w.Pass(time.Second)
+	_, err := w.Branch(branch.Options{Resumes: true}).Resume(save(t, b), scratch, w)
+	must(t, err)
+	if lead := time.Unix(0, scratch.Loaded(scratch.Saved[0])).Sub(w.Now()); lead.Abs() > time.Millisecond {
+		t.Errorf("it is %v ahead of the files that will be made beside it", lead)
+	}
+}
+
 func TestACommitAndItsCheckKeepTheOrderOfWrites(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{})
