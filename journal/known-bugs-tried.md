@@ -30,3 +30,5 @@ It also ran seeded comparisons on a real cluster, and found no fault with them:
 | open branches that repair, beside runs on the same files, against the sum of their work | 70 s and 2,315 commits |
 | an open branch that loses a new file at each commit | once. It lost four times, and its rival then waited for it |
 | searches of 30,000 files while three of four stores were replaced | 470 runs |
+
+An open branch does not move off a stopping worker during a check, but loses nothing by that. The worker waited: one branch landed, one kept its changes after a failed check, and one moved with its `/tmp` after a conflict. One try each.

@@ -697,6 +697,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git grep` ignored its settings](git-grep-ignores-its-settings.md) | checks | fixed |
 | [Git hid new files at a submodule's path](submodule-path-hides-new-files.md) | git-answers | fixed |
 | [`--skip-worktree` protected nothing](skip-worktree-protects-nothing.md) | git-answers | fixed |
+| [Named files in a cache kept a small disk full](cache-keeps-a-small-disk-full.md) | sandbox | partly fixed |
+| [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
+| [A check passes when it is out of descriptors (open)](check-passes-out-of-descriptors.md) | checks | open |
+| [A hard link repeated a time](hard-link-repeats-a-time.md) | times | partly fixed |
 | [A run was killed for a disk that something else filled](innocent-run-killed-for-space.md) | sandbox | fixed |
 | [`bind` failed with `EINTR`](bind-fails-with-eintr.md) | sandbox | fixed |
 | [A secret stayed on its worker's disk](secret-stays-on-the-workers-disk.md) | tenants | fixed |

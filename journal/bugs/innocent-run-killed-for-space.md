@@ -18,4 +18,4 @@ Counting only recent writes was the first idea, and was not built: it would stil
 
 **What is left.** A run that cannot be searched, and wrote much, can be killed for another program's files. One that is handed files by a run that then ends, and defeats the search otherwise than by a socket, is not charged for them.
 Without cgroups, forgotten processes count for nothing.
-Nothing says which run made a named file in a shared cache, so each that wrote as much is suspected (the case `named`).
+Nothing says which run made a named file in a shared cache, so [each that stored as much](cache-keeps-a-small-disk-full.md) is suspected (the case `named`).

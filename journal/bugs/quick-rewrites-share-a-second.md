@@ -16,3 +16,8 @@ These were judged on paper:
 - Having the rewrite wait, as 0.3 did, allows a file one commit a second, which `faults/branch/hot-file-waits-for-the-clock.sh` forbids.
 
 A file that is rewritten more than once a second cannot have a later second each time, a bounded lead, and no wait.
+
+Nor can any time serve once a run has written. Say an earlier run was shown the old version in the second of that write. `cp -u` needs the new version to be later than that, `make` needs it before the write, and Python needs another second.
+
+So the readers would have to wait: after a run that used `/cache` was shown such a file, the tenant's next runs on that worker would start in the next second. That was designed and not built.
+It leaves runs that overlap, and those that first look at a later commit's file. Only a walk of the whole cache tells that a run wrote there, and any guess holds some tenants' busy files to a commit a second.

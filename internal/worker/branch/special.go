@@ -53,8 +53,7 @@ func (f FS) Copy(from, to string) (agent.Info, error) {
 			b.empty(copied)
 			return nil, err
 		}
-		copied.writtenNs, copied.ownTime, copied.mtimeNs = b.placeOf(source), source.ownTime, source.mtimeNs
-		b.nextTime() // so that neither moves on without the other
+		b.shareTime(source, copied)
 		b.entryAt(to).inherit(source.entry, true)
 		return b.set(place, copied, false), nil
 	})

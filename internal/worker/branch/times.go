@@ -139,6 +139,18 @@ func (b *Branch) keepTimes(sources, targets []*entry) bool {
 	return all
 }
 
+// shareTime gives a hard link its source's time. A committed source takes the time of a renamed file first, since the
+// file that was at the new name may have come in the same import.
+func (b *Branch) shareTime(source, link *file) {
+	ns := b.placeOf(source)
+	if source.writtenNs == 0 {
+		ns = b.times.Renamed(ns)
+		source.entry.shownNs = ns
+	}
+	link.writtenNs, link.ownTime, link.mtimeNs = ns, source.ownTime, source.mtimeNs
+	b.nextTime() // so that neither moves on without the other
+}
+
 // inTimeOrder returns the indexes of some entries: those of directories first, and then of files from oldest to newest.
 func (b *Branch) inTimeOrder(entries []*entry) []int {
 	order, times := make([]int, len(entries)), make([]int64, len(entries))

@@ -18,6 +18,8 @@ const (
 	lowDiskBytes = 2 << 30
 	// overdraft is how many times the limit, or the default if that is more, one folder may reach under live programs.
 	overdraft = 4
+	// A cache that no program uses may hold this many times what is still free on its disk, or else smallBytes.
+	heldPerFree, smallBytes = 4, 16 << 20
 )
 
 // ErrFull stops the programs that hold a cache which has grown too far.
@@ -72,8 +74,12 @@ func (c *Caches) maintain(t *tenant, now time.Time, free int64) (err error) {
 	c.mu.Lock()
 	shared, limit, detached := t.shared, t.limit, slices.Collect(maps.Keys(t.detached))
 	t.schedule.used = len(detached) > 0 || shared != nil && len(shared.users) > 0
+	most := limit
+	if shared != nil && len(shared.users) == 0 { // or a trim would free nothing
+		most = min(limit, max(heldPerFree*free, smallBytes))
+	}
 	c.mu.Unlock()
-	if shared != nil && measureFolder(shared.path, limit).bytes > limit {
+	if shared != nil && measureFolder(shared.path, most).bytes > most {
 		var trimmed string
 		trimmed, err = c.trim(shared.path, min(limit, free/2), now) // the copy must not fill the disk
 		err = errors.Join(err, c.replaceShared(t, shared, trimmed))

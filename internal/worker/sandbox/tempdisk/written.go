@@ -64,7 +64,7 @@ func (t *tenant) stopHolders(users []*User, lost, free int64) {
 		return
 	}
 	for user, written := range held {
-		if found, err := user.search(written); err == nil {
+		if found, err := user.search(max(0, written-user.cancelled())); err == nil {
 			held[user], total = found, total-written+found
 		} else if errors.Is(err, errInFlight) {
 			held[user], total = written+t.passedOn.Load(), total+t.passedOn.Load()
@@ -96,12 +96,24 @@ func (u *User) written() (total int64) {
 	if u.CPU != nil {
 		forgotten = u.CPU() - rounding
 	}
-	processes, _ := filepath.Glob(u.Root + "/proc/[1-9]*") // the pattern is valid
-	for _, process := range processes {
+	for _, process := range u.processes() {
 		total += numberIn(process+"/io", "\nwrite_bytes:")
 		forgotten -= cpuWithChildren(process)
 	}
 	return total + int64(max(forgotten, 0).Seconds()*bytesPerSecond)
+}
+
+// cancelled returns the bytes that a command's sandbox has deleted before they reached a disk.
+func (u *User) cancelled() (total int64) {
+	for _, process := range u.processes() {
+		total += numberIn(process+"/io", "\ncancelled_write_bytes:")
+	}
+	return total
+}
+
+func (u *User) processes() []string {
+	processes, _ := filepath.Glob(u.Root + "/proc/[1-9]*") // the pattern is valid
+	return processes
 }
 
 // cpuWithChildren adds up utime, stime, cutime and cstime of proc_pid_stat(5).
