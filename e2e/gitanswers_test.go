@@ -25,3 +25,42 @@ func TestAConfinedTenantsGitKnowsItsScratch(t *testing.T) {
 	const script = "touch 'app/[a] b.o' app/new; git add -A; git clean -fdq; git status -s; ls app"
 	sameAsGit(t, c.sh(script, "--tenant", "team"), "A  app/new\n[a] b.o\nf\nnew\n")
 }
+
+func (c *cluster) actsAsAClone(origin string, scripts ...string) {
+	c.t.Helper()
+	for _, script := range scripts {
+		script = "set +e; exec 2>&1; " + script + "; echo exit $?; git status -s"
+		if got, want := c.sh(script, "--dry-run"), shell(c.t, c.t.TempDir(), "git clone -q "+origin+" .; "+script); got != want {
+			c.t.Errorf("`%s` printed:\n%s\nand in a clone:\n%s", script, got, want)
+		}
+	}
+}
+
+func TestAnIntentToAddLosesNothingOfTheIndex(t *testing.T) {
+	c := upSmall(t)
+	const edit, intend = "echo new > d/new.c; echo 1 >> a/f.go; ", "git add -N d/new.c; "
+	c.actsAsAClone(c.deepClone(),
+		edit+intend+"git reset -q -- '*.md'",
+		edit+intend+"git commit -qm Mine a/f.go",
+		edit+intend+"git checkout -q -- '*.go'",
+		edit+intend+"git add '*.go'",
+		edit+intend+"git update-index --again",
+		edit+intend+"git add a; git commit -qm Mine",
+		edit+intend+"git commit -qam Mine",
+		edit+intend+"git reset -q",
+		edit+"git add -N '*.c'",
+		edit+"git add .; git reset -qN -- '*.c'",
+	)
+}
+
+func TestGitSearchesOnlyWhatItTracks(t *testing.T) {
+	c := upSmall(t)
+	const ask = "; git ls-files; git grep -c line; git grep -o own; git -C d grep --untracked -l line; git -C d ls-files; git ls-files -co --exclude-standard | sort"
+	c.actsAsAClone(c.deepClone(),
+		"echo own line | tee new d/new d/added d/meant; git add d/added; git add -N d/meant"+ask,
+		"rm d/f"+ask,
+		"git rm -q d/f; echo own line > d/f"+ask,
+		"git reset -q v1"+ask,
+		"echo 1 > d/f; git stash -q; echo 2 > d/f; git commit -qam Two; git stash pop >/dev/null; git ls-files",
+	)
+}

@@ -43,7 +43,7 @@ func TestSearchesPrintWhatTheRealProgramsDoOnTheMount(t *testing.T) {
 	}
 
 	c.ok("import", writeFiles(t, "kept.log", "needle 77\n"))
-	got = c.sh(`echo needle 77 | tee new.go x.log > /dev/null; git grep -n 'needle 77'; git ls-files '*.log' 'n*'; cd src; git grep -l 'F10(' -- '*.go'`, "--tenant", "frugal")
+	got = c.sh(`echo needle 77 | tee new.go x.log nearly.go > /dev/null; git add new.go; git grep -n 'needle 77'; git ls-files '*.log' 'n*'; cd src; git grep -l 'F10(' -- '*.go'`, "--tenant", "frugal")
 	if want := "kept.log:1:needle 77\nnew.go:1:needle 77\nkept.log\nnew.go\nd3/f10.go\n"; got != want {
 		t.Errorf("git printed %q, want %q", got, want)
 	}

@@ -708,6 +708,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [More plain git commands failed](more-plain-git-commands-fail.md) | git-answers | fixed |
 | [`git archive` missed new attributes](archive-misses-new-attributes.md) | git-answers | fixed |
 | [`$BRANCHYARD_STALE` was cut in silence](stale-list-is-cut-in-silence.md) | repairs | fixed |
+| [An intent to add cut the index short](reset-after-add-n-drops-the-index.md) | git | fixed |
+| [`git checkout-index` missed a new file](checkout-index-misses-a-new-file.md) | git | fixed |
+| [`git ls-files` and `git grep` showed untracked files](git-lists-untracked-files.md) | git | fixed |
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
 | [A visit to an old commit widened later reads](old-visit-widens-later-reads.md) | git | fixed |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |

@@ -95,7 +95,7 @@ func (c *command) executeWithIndex(request *gitcall.Request, index string) error
 		}
 		defer lock.release()
 	}
-	prepared, err := c.prepare(request)
+	prepared, err := c.prepareIndex(request)
 	if err != nil {
 		return err
 	}

@@ -2,10 +2,13 @@ package gitshim
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 )
 
@@ -31,7 +34,36 @@ func (c *command) search() (code int, answered bool) {
 			}
 		}
 	}
-	return searchshim.Git(c.dir, append(options, c.options...), append([]string{c.name}, c.args...))
+	return searchshim.Git(c.dir, append(options, c.options...), append([]string{c.name}, c.args...), c.untracked)
+}
+
+var errAskGit = errors.New("only git can tell which files it tracks")
+
+// untracked returns the files that a search finds and the index lacks.
+func (c *command) untracked() ([]string, error) {
+	w, err := dial()
+	if err != nil {
+		return nil, err
+	}
+	request := &gitcall.Request{Shape: gitcall.Partial, Nested: c.nested}
+	if opened, err := w.call(gitcall.Open, request); err != nil || !opened.Supplied {
+		return nil, cmp.Or(err, errAskGit)
+	}
+	prepared, err := w.call(gitcall.Prepare, request)
+	if err != nil || prepared.Outdated || c.name == "ls-files" && listsMore(prepared) {
+		return nil, cmp.Or(err, errAskGit)
+	}
+	return prepared.Untracked, nil
+}
+
+// listsMore reports whether an index has a name twice, or one whose file is gone.
+func listsMore(prepared *gitcall.Reply) bool {
+	entries, _ := gitformat.ParseIndex(prepared.Index) // the worker has made it
+	return slices.ContainsFunc(entries, func(entry gitformat.Entry) bool { return entry.Stage > 0 }) ||
+		slices.ContainsFunc(prepared.Dirty, func(file string) bool {
+			info, err := os.Lstat(absolute(file))
+			return err != nil || info.IsDir()
+		})
 }
 
 // mayHaveSearchSettings reports whether any source of git's configuration mentions one, or another source.

@@ -60,6 +60,10 @@ func (c *command) request() *gitcall.Request {
 		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	request.OnlyPaths, request.NoSubmodules = c.writesOnlyPaths(), strings.HasPrefix(c.name, "submodule")
+	// Its copies tell which files there are, and what each holds. Stash runs it on an index of only the run's new files.
+	if c.name == "checkout-index" && (!c.nested || !strings.Contains(os.Getenv(indexVariable), ".stash.")) {
+		request.ListsNames, request.ShowsContent = true, true
+	}
 	request.Reverts = c.name == "revert"
 	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
 	for _, word := range operands(c.args) {

@@ -10,7 +10,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 )
 
-// git takes for tracked every file that is in the workspace or would land there.
+// git searches every file that is in the workspace or would land there, and then leaves out the untracked ones.
 func (s *shim) git(options, command []string) (int, error) {
 	l := &lineSearch{shim: s, query: agent.Query{Hidden: true, NoIgnore: true, Tracked: true, MinDepth: 1}, quote: quotePath}
 	for _, word := range options {
@@ -55,7 +55,7 @@ func (l *lineSearch) gitGrep(args []string) (code int, err error) {
 	if l.only && strings.ContainsAny(strings.TrimPrefix(l.query.Patterns[0], "(?i)"), `^$\`) {
 		return 0, errDeclined
 	}
-	hits, err := l.gatherPathspecs()
+	hits, err := l.gatherPathspecs(l.seen["--untracked"])
 	if err != nil {
 		return 0, err
 	}
@@ -82,7 +82,7 @@ func (l *lineSearch) gitListFiles(args []string) (code int, err error) {
 		return 0, errDeclined
 	}
 	l.query.Links = true
-	hits, err := l.gatherPathspecs()
+	hits, err := l.gatherPathspecs(l.seen["-o"])
 	for _, hit := range hits {
 		l.printPath(hit.Path, '\n')
 	}
@@ -90,7 +90,7 @@ func (l *lineSearch) gitListFiles(args []string) (code int, err error) {
 }
 
 // gatherPathspecs searches what the operands select under the working directory, in the order of git's index.
-func (l *lineSearch) gatherPathspecs() ([]agent.Hit, error) {
+func (l *lineSearch) gatherPathspecs(withUntracked bool) ([]agent.Hit, error) {
 	var included, excluded []string
 	for _, spec := range l.operands {
 		list := &included
@@ -122,7 +122,19 @@ func (l *lineSearch) gatherPathspecs() ([]agent.Hit, error) {
 	l.operands = nil
 	hits, err := l.gather(nil)
 	slices.SortFunc(hits, func(a, b agent.Hit) int { return strings.Compare(a.Path, b.Path) })
-	return hits, err
+	if err != nil {
+		return nil, err
+	}
+	untracked, err := l.untracked()
+	if withUntracked {
+		return hits, err
+	}
+	slices.Sort(untracked)
+	dir, _ := l.inWorkspace(l.dir)
+	return slices.DeleteFunc(hits, func(hit agent.Hit) bool {
+		_, found := slices.BinarySearch(untracked, path.Join(dir, hit.Path))
+		return found
+	}), err
 }
 
 func quotePath(path string) string { return quoteUnless(path, func(byte) bool { return false }) }

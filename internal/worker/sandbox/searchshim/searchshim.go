@@ -45,6 +45,8 @@ type shim struct {
 	terminal, piped bool
 	// output is the file that standard output goes to, if it has a name.
 	output string
+	// untracked returns the workspace's files that git's index lacks.
+	untracked func() ([]string, error)
 
 	searcher agent.Searcher
 	out      bytes.Buffer
@@ -84,8 +86,9 @@ func Main(program string, args []string) int {
 }
 
 // Git answers a command of git's in a folder of the workspace, if it can. The options are those before its name.
-func Git(dir string, options, command []string) (code int, answered bool) {
+func Git(dir string, options, command []string, untracked func() ([]string, error)) (code int, answered bool) {
 	s := inSandbox("git", dir)
+	s.untracked = untracked
 	code, err := s.git(options, command)
 	if err != nil {
 		return 0, false

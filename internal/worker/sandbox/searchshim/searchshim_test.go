@@ -147,7 +147,7 @@ func compare(t *testing.T, seed uint64, s *shim, g generator, operands []string)
 		args = g.find(operands)
 	}
 	if s.program == "git" {
-		args = g.git()
+		args, s.untracked = g.git(), func() ([]string, error) { return nil, nil }
 		code, err = s.git(nil, slices.Clone(args))
 	} else {
 		code, err = programs[s.program](s, slices.Clone(args))
