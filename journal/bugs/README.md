@@ -742,3 +742,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A snapshot shows later commits in one second](snapshot-shows-commits-in-one-second.md) | record | fixed |
 | [A conflict at its first chunk ended a large revert](first-chunk-ends-a-revert.md) | other | fixed |
 | [A second leader did not wait for the stores](second-leader-skips-the-witnesses.md) | ledger | fixed |
+| [A copy was unchecked after 32 terms](copy-is-unchecked-after-32-terms.md) | store | fixed |

@@ -221,7 +221,7 @@ func (a *applier) applyEntry(entry feedEntry) (chunked bool, err error) {
 	for number, s := range a.targets {
 		if at := a.moved[number]; s != nil {
 			at.index, at.stamp, at.version = entry.index, entry.batch.Stamp, max(at.version, entry.batch.Head)
-			at.noteTerm()
+			at.noteTerm(a.batch, s.number)
 			at.horizon, at.oldestLive = max(at.horizon, entry.batch.Horizon), max(at.oldestLive, entry.batch.OldestLiveSerial)
 		}
 	}

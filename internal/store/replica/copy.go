@@ -20,8 +20,13 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 	}
 	if err != nil {
 		return nil, err
+	} else if s.hasDiverged(at) {
+		return nil, ErrDiverged
 	}
 	reply, size := &pb.CopyReply{State: at.state(s.number)}, 0
+	if reply.Term, err = r.termAt(s.number, at, request.Index); err != nil {
+		return nil, err
+	}
 	err = r.scan(later(tableKey(s.number, 0), request.Page), tableKey(s.number, tablePieces+1), func(key, value []byte) (bool, error) {
 		if size >= r.copyBytes {
 			reply.NextPage = bytes.Clone(key)
@@ -61,7 +66,8 @@ type Rebuild struct {
 	shard     *shard
 	began     *position
 	target    *position
-	collected uint64 // the most that any page's peer had
+	asked     *position // the one whose term the last request asked for
+	collected uint64    // the most that any page's peer had
 	page      []byte
 }
 
@@ -72,7 +78,8 @@ func (r *Replica) NewRebuild(shard uint32) *Rebuild {
 
 // Request returns the request for the next page.
 func (b *Rebuild) Request() *pb.CopyRequest {
-	return &pb.CopyRequest{Shard: b.shard.number, Page: b.page}
+	b.asked = cmp.Or(b.target, b.shard.at.Load(), &position{})
+	return &pb.CopyRequest{Shard: b.shard.number, Page: b.page, Index: b.asked.index}
 }
 
 // Target returns the index that the shard will have, or 0 before the first page is added.
@@ -130,7 +137,9 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 		err = fmt.Errorf("the peer is at index %d, and no further than this replica", target.index)
 	case peer.index < target.index:
 		err = fmt.Errorf("the peer is at index %d, and the copy is of index %d", peer.index, target.index)
-	case peer.lacks(at):
+	case b.asked.contradicts(page.Term) && b.target != nil:
+		err = errors.New("the peer has followed another log than the one that gave the first page")
+	case b.asked.contradicts(page.Term):
 		s.divergedAt.Store(at)
 		err = ErrDiverged
 	case peer.collected > target.version:

@@ -61,6 +61,7 @@
 //   - "m" {mailbox, number (8)}: the message.
 //   - "n" {space (1), name, 1 for a directory or else 0, ^version (8), import's serial or 0 (8)}: VersionsReply.Change.
 //   - "r" {run id, as it is}: End, without its commit.
+//   - "t" {the next term's first index (8)}: StampedTerm, for each leader's term but the last 32.
 //   - "u" {serial (8), ordinal (4), piece (4)}: segment, offset, length (4 each) of a committed piece.
 //   - "v" {the same}: the same, of a piece that has been staged since before the last flush.
 //   - "w" {path, ^version (8), part (8)}: 64 KiB of a merged file. Part 0 is empty and says that all are there.

@@ -18,6 +18,7 @@ const (
 	tableMessages = 'm' // mailbox, number: the message
 	tableNames    = 'n' // space, name, 1 for a directory or else 0, ^version, import's serial or 0: a change
 	tableReceipts = 'r' // run id: an End without its commit
+	tableTerms    = 't' // the index after its end: a StampedTerm that the position no longer lists
 
 	// The tables from here on differ between replicas.
 	tablePieces      = 'u' // serial, ordinal, number: the location of a committed piece

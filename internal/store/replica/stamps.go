@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -32,11 +34,11 @@ func (r *Replica) checkFollows(feed *Feed) (err error) {
 	return err
 }
 
-// rememberedTerms bounds what every saved position carries.
+// rememberedTerms bounds what every saved position carries. Earlier terms are rows.
 const rememberedTerms = 32
 
 // noteTerm follows a change of the index and the stamp to a batch's.
-func (p *position) noteTerm() {
+func (p *position) noteTerm(batch *pebble.Batch, shard uint32) {
 	var start, last uint64
 	if p.stamp != 0 {
 		start = p.stamp - p.index
@@ -44,22 +46,37 @@ func (p *position) noteTerm() {
 	if len(p.terms) > 0 {
 		last = p.terms[len(p.terms)-1].Start
 	}
-	if start != last {
-		p.terms = slices.Concat(p.terms[max(0, len(p.terms)+1-rememberedTerms):], []*pb.StampedTerm{{Index: p.index, Start: start}})
+	if start == last {
+		return
+	}
+	if p.terms = slices.Concat(p.terms, []*pb.StampedTerm{{Index: p.index, Start: start}}); len(p.terms) > rememberedTerms {
+		setMessage(batch, serialKey(shard, tableTerms, p.terms[1].Index), p.terms[0])
+		p.terms = p.terms[1:]
 	}
 }
 
-// lacks reports whether the log that led to p is known not to have the last batch of an earlier position.
-func (p *position) lacks(earlier *position) bool {
-	if earlier.stamp == 0 || len(earlier.terms) == 0 {
-		return false
-	}
-	for _, term := range slices.Backward(p.terms) {
-		if term.Index <= earlier.index {
-			return term.Start != earlier.terms[len(earlier.terms)-1].Start
+// termAt returns the term of an index that a shard has applied. That is nil if release 0.4 logged or applied it.
+func (r *Replica) termAt(shard uint32, at *position, index uint64) (*pb.StampedTerm, error) {
+	for _, term := range slices.Backward(at.terms) {
+		if term.Index <= index {
+			return term, nil
 		}
 	}
-	return false
+	var found *pb.StampedTerm
+	err := r.scan(serialKey(shard, tableTerms, index+1), tableKey(shard, tableTerms+1), func(_, value []byte) (bool, error) {
+		term := &pb.StampedTerm{}
+		err := term.UnmarshalVT(value)
+		if term.Index <= index {
+			found = term
+		}
+		return false, err
+	})
+	return found, err
+}
+
+// contradicts reports whether a log that has a term at p's index is known to be another than led to p.
+func (p *position) contradicts(term *pb.StampedTerm) bool {
+	return term != nil && p.stamp != 0 && len(p.terms) > 0 && term.Start != p.terms[len(p.terms)-1].Start
 }
 
 // HasDiverged reports whether a shard has refused the log, and so will not catch up.

@@ -2723,9 +2723,11 @@ func (x *StoreState) GetDamaged() bool {
 
 // CopyRequest reads one page of a shard's rows for a peer that is rebuilding it.
 type CopyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Page          []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Page  []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	// An index of the log up to which the asker has rows.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2774,8 +2776,17 @@ func (x *CopyRequest) GetPage() []byte {
 	return nil
 }
 
+func (x *CopyRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type CopyReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the request's index, if the peer knows it.
+	Term *StampedTerm `protobuf:"bytes,10,opt,name=term,proto3" json:"term,omitempty"`
 	// The state before the page was read.
 	State  *ShardState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	Keys   [][]byte    `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -2817,6 +2828,13 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
 	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *CopyReply) GetTerm() *StampedTerm {
+	if x != nil {
+		return x.Term
+	}
+	return nil
 }
 
 func (x *CopyReply) GetState() *ShardState {
@@ -3381,11 +3399,14 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x1e.branchyard.cluster.ShardStateR\x06shards\x12'\n" +
 	"\x0findexed_segment\x18\x04 \x01(\rR\x0eindexedSegment\x12%\n" +
 	"\x0eindexed_offset\x18\x05 \x01(\rR\rindexedOffset\x12\x18\n" +
-	"\adamaged\x18\x06 \x01(\bR\adamaged\"7\n" +
+	"\adamaged\x18\x06 \x01(\bR\adamaged\"M\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"\xd1\x01\n" +
-	"\tCopyReply\x124\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x86\x02\n" +
+	"\tCopyReply\x123\n" +
+	"\x04term\x18\n" +
+	" \x01(\v2\x1f.branchyard.cluster.StampedTermR\x04term\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.branchyard.cluster.ShardStateR\x05state\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x121\n" +
@@ -3512,18 +3533,19 @@ var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	32, // 16: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
 	37, // 17: branchyard.cluster.ShardState.terms:type_name -> branchyard.cluster.StampedTerm
 	36, // 18: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	36, // 19: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	32, // 20: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	43, // 21: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
-	3,  // 22: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
-	7,  // 23: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
-	7,  // 24: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	49, // 25: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	37, // 19: branchyard.cluster.CopyReply.term:type_name -> branchyard.cluster.StampedTerm
+	36, // 20: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	32, // 21: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	43, // 22: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	3,  // 23: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
+	7,  // 24: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
+	7,  // 25: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	49, // 26: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
