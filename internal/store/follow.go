@@ -58,6 +58,9 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 		assigned := f.assigned.next()
 		request := f.request(r)
 		if len(request.Shards) == 0 || f.halted() {
+			if len(request.Shards) > 0 {
+				f.readAhead(ctx, r, request.FromIndex, f.link.Load().Heard().Index, assigned)
+			}
 			select {
 			case <-assigned:
 			case <-time.After(10 * retryDelay):
@@ -83,6 +86,7 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 				if errors.Is(err, errDiskFull) {
 					f.haltedAt.Store(time.Now().UnixNano())
 				}
+				f.readAhead(ctx, r, request.FromIndex, reply.CommitIndex, assigned)
 				sleep.For(ctx, 10*retryDelay)
 			} else {
 				f.noteCurrent(r, request.Shards, reply.CommitIndex)

@@ -59,6 +59,8 @@ type server struct {
 
 	shards []standing
 	copies chan copyOrder
+	// readingAhead is held by the one follower that does.
+	readingAhead sync.Mutex
 
 	configured atomic.Bool   // the shards of some configuration have been taken on
 	ready      atomic.Bool   // every shard has caught up since the replica was opened

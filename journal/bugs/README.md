@@ -717,7 +717,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Shards moved to stores that no worker reached](shards-move-beyond-the-workers.md) | health | fixed |
 | [A few open pagers stopped `log`](stalled-readers-stop-the-log.md) | load | fixed |
 | [A full gateway broke a whole pipeline](full-gateway-breaks-a-pipeline.md) | load | fixed |
-| [Two full stores keep a failed import](two-full-stores-keep-a-failed-import.md) | store | open |
+| [Two full stores keep a failed import](two-full-stores-keep-a-failed-import.md) | store | fixed |
 | [A hung holder stopped another tenant](hung-holder-stops-another-tenant.md) | other | fixed |
 | [Following the advice `--reserve` got runs killed](advised-reserve-is-killed.md) | reservations | fixed |
 | [A build that had ended starved other tenants](ended-run-starves-other-tenants.md) | shares | fixed |

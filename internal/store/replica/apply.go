@@ -47,6 +47,7 @@ func (r *Replica) Apply(feed *Feed) (missing []*pb.Piece, err error) {
 	if err := r.checkFollows(feed); err != nil {
 		return nil, err
 	}
+	r.skipFailed(feed)
 	for more := true; more && len(missing) == 0 && err == nil; {
 		a := r.newApplier(feed)
 		more, missing, err = a.run(feed)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,6 +38,7 @@ type Collection struct {
 	shard   *shard
 	at      position
 	live    liveRuns
+	failed  failedRuns
 	page    []byte
 
 	group []byte // the name in hand
@@ -68,7 +70,7 @@ func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 func (r *Replica) NewCollectionOf(number uint32, live Live) (*Collection, error) {
 	r.writing.Lock()
 	s, at, err := r.held(number)
-	var expired uint64
+	expired, failed := uint64(0), maps.Clone(r.ahead.failed)
 	if err == nil {
 		expired = at.collected
 		if horizon := max(at.horizon, min(live.Horizon, at.version)); at.collected != horizon {
@@ -85,21 +87,32 @@ func (r *Replica) NewCollectionOf(number uint32, live Live) (*Collection, error)
 	if err := r.settle(s); err != nil {
 		return nil, err
 	}
-	c, batch := &Collection{MayWrite: func() bool { return true }, replica: r, shard: s, at: *at, live: live.runsAt(at), expired: expired}, r.db.NewBatch()
+	c := &Collection{MayWrite: func() bool { return true }, replica: r, shard: s, at: *at, live: live.runsAt(at), failed: failed, expired: expired}
+	batch := r.db.NewBatch()
 	return c, c.commit(batch, cmp.Or(c.deleteStaged(batch), c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
 }
 
 // deleteStaged deletes what ended runs have staged, with one range for all those between two that are live.
 func (c *Collection) deleteStaged(batch *pebble.Batch) error {
-	number, deletedBelow := c.shard.number, uint64(0)
-	return c.replica.scan(tableKey(number, tableStaged), serialKey(number, tableStaged, c.live[len(c.live)-1]), func(key, _ []byte) (bool, error) {
-		serial := parsePieceKey(key).serial
-		if serial < deletedBelow || !c.live.hasEnded(serial) {
+	number, deletedBelow, limit := c.shard.number, []byte(nil), c.live[len(c.live)-1]
+	for serial := range c.failed {
+		limit = max(limit, serial+1)
+	}
+	return c.replica.scan(tableKey(number, tableStaged), serialKey(number, tableStaged, limit), func(key, _ []byte) (bool, error) {
+		if bytes.Compare(key, deletedBelow) < 0 {
+			return true, nil
+		} else if id := parsePieceKey(key); c.live.hasEnded(id.serial) {
+			deletedBelow = serialKey(number, tableStaged, c.live.nextLive(id.serial))
+		} else if deletedBelow = c.failed.garbageUntil(id); bytes.Equal(key, deletedBelow) {
 			return true, nil
 		}
-		deletedBelow = c.live.nextLive(serial)
-		return true, batch.DeleteRange(key, serialKey(number, tableStaged, deletedBelow), nil)
+		return true, batch.DeleteRange(key, deletedBelow, nil)
 	})
+}
+
+func (c *Collection) mayCommit(serial uint64) bool {
+	_, fails := c.failed[serial]
+	return !fails && !c.live.hasEnded(serial)
 }
 
 // commit writes a batch of deletions, unless making it ended with err or the shard has gone meanwhile.
@@ -200,7 +213,7 @@ func (c *Collection) stepRows() (done bool, err error) {
 				return true, c.visitName(batch, key, value)
 			}
 			serial := binary.BigEndian.Uint64(key[tablePrefix:])
-			if version, published := c.shard.visibleFrom(0, serial); published && version < c.at.horizon || !published && c.live.hasEnded(serial) {
+			if version, published := c.shard.visibleFrom(0, serial); published && version < c.at.horizon || !published && !c.mayCommit(serial) {
 				c.deleteRow(batch, key, value)
 			}
 			return true, nil
@@ -237,7 +250,7 @@ func (c *Collection) erase(batch *pebble.Batch) {
 func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
 	group, filed, serial := splitNameKey(key)
 	version, visible := c.shard.visibleFrom(filed, serial)
-	if visible && version > c.at.horizon || !visible && !c.live.hasEnded(serial) {
+	if visible && version > c.at.horizon || !visible && c.mayCommit(serial) {
 		return nil
 	}
 	row, err := parseChange(value, version)

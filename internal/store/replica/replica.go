@@ -89,6 +89,7 @@ type Replica struct {
 	listed    []rowList      // guarded by writing: for each shard, the rows that the batch in hand will defer
 	unlisted  []shardDir     // guarded by caching: those whose rosters Warm should load
 	pending   pendingImports // guarded by writing
+	ahead     ahead          // guarded by writing
 }
 
 // A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.

@@ -37,12 +37,17 @@ func (r *Replica) checkFollows(feed *Feed) (err error) {
 // rememberedTerms bounds what every saved position carries. Earlier terms are rows.
 const rememberedTerms = 32
 
+// termStart returns StampedTerm.Start for a batch.
+func termStart(index, stamp uint64) uint64 {
+	if stamp == 0 {
+		return 0
+	}
+	return stamp - index
+}
+
 // noteTerm follows a change of the index and the stamp to a batch's.
 func (p *position) noteTerm(batch *pebble.Batch, shard uint32) {
-	var start, last uint64
-	if p.stamp != 0 {
-		start = p.stamp - p.index
-	}
+	start, last := termStart(p.index, p.stamp), uint64(0)
 	if len(p.terms) > 0 {
 		last = p.terms[len(p.terms)-1].Start
 	}
