@@ -20,4 +20,4 @@ they never excluded one, and would now have.
 **Not chosen.** A gateway could fail its clients' probes as soon as a shard falls silent, and they would leave within a second.
 But with slow stores they would then go from gateway to gateway, and send every run again each time.
 
-**Not covered.** A cut between two followers shows only when the leader is lost. A gateway that reaches only some workers is `up`.
+**Not covered.** A gateway that reaches only some workers is `up`. [A cut between two followers](bugs/cut-between-followers-is-up.md) was covered later.

@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/workpool"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/node"
@@ -291,6 +292,7 @@ func (p *process) report(beat *pb.Heartbeat) {
 		return health
 	})
 	beat.Ready, beat.Note = health.Ready, health.Note
+	beat.Silences, _ = ask(p, p.silences)
 	level, _, _ := disk.Measure(p.disk, p.node.Dir) // a disk that cannot be measured fails its writes
 	if level != disk.Fine {
 		p.post(p.core.group.TrimAll)
@@ -306,6 +308,19 @@ func (p *process) report(beat *pb.Heartbeat) {
 			p.node.Log.Warn("keeping room in reserve", "error", err)
 		}
 	}
+}
+
+// silences returns Heartbeat.Silences.
+func (p *process) silences() map[uint64]uint32 {
+	silences := map[uint64]uint32{}
+	for _, other := range p.link.Config().GetNodes() {
+		if other.Role != identity.Sequencer {
+			continue
+		} else if seconds := uint32(p.core.group.Silence(other.Name).Seconds()); seconds > 0 {
+			silences[other.Incarnation] = seconds
+		}
+	}
+	return silences
 }
 
 // handOver stops the process once another sequencer leads, or none can.

@@ -743,3 +743,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A conflict at its first chunk ended a large revert](first-chunk-ends-a-revert.md) | other | fixed |
 | [A second leader did not wait for the stores](second-leader-skips-the-witnesses.md) | ledger | fixed |
 | [A copy was unchecked after 32 terms](copy-is-unchecked-after-32-terms.md) | store | fixed |
+| [Frequent elections put off all repair](elections-put-off-repair.md) | store | fixed |
+| [Followers that were cut off from each other were `up`](cut-between-followers-is-up.md) | health | fixed |

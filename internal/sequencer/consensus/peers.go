@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -65,6 +66,15 @@ func (n *Node) Following(name string) (index uint64, owes bool) {
 		}
 	})
 	return index, owes
+}
+
+// Silence returns how long a follower has not heard from a peer. A leader has Following instead.
+func (n *Node) Silence(name string) time.Duration {
+	p := n.peer(raftID(name))
+	if p == nil || n.leader == n.id {
+		return 0
+	}
+	return time.Duration(n.ticks-p.heardAt) * TickInterval
 }
 
 // meet returns the peer for a member, or nil for the node itself. An address

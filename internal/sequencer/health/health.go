@@ -97,6 +97,12 @@ func (m *Monitor) Forget(name string) { delete(m.records, name) }
 // Exclude carries on an exclusion that an earlier monitor began, until this one has its own evidence.
 func (m *Monitor) Exclude(name, reason string) { m.record(name).exclude(reason, firstExclusion) }
 
+// TimeAtFault returns how far a node is on its way to FailAfter.
+func (m *Monitor) TimeAtFault(name string) time.Duration { return m.record(name).timeAtFault }
+
+// Resume carries on from an earlier monitor's TimeAtFault.
+func (m *Monitor) Resume(name string, atFault time.Duration) { m.record(name).timeAtFault = atFault }
+
 // Crashed notes that a node died with work in hand.
 func (m *Monitor) Crashed(name string) {
 	r := m.record(name)

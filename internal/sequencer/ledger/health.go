@@ -20,6 +20,9 @@ const shardStallAfter = 15 * time.Second
 // followerStallAfter is how long a sequencer that says it serves may acknowledge nothing.
 const followerStallAfter = 10 * time.Second
 
+// A store's time at fault is logged in steps of faultStep, since every node is sent each change.
+const faultStep = 5 * time.Second
+
 // A Group is the sequencers that follow a leader.
 type Group interface {
 	// Following returns how much of the log one has acknowledged, and whether it owes an answer.
@@ -42,6 +45,7 @@ type holding struct {
 func newNodeHealth(config *pb.Config) nodeHealth {
 	var h nodeHealth
 	for _, node := range config.Nodes {
+		h.monitor.Resume(node.Name, time.Duration(node.SecondsAtFault)*time.Second)
 		if node.Excluded {
 			h.monitor.Exclude(node.Name, node.Stall)
 		}
@@ -52,6 +56,7 @@ func newNodeHealth(config *pb.Config) nodeHealth {
 func (nm *nodeManager) judgeHealth(elapsed time.Duration) {
 	nodes, stalled := nm.state.config.Nodes, nm.watchShards(elapsed)
 	nm.watchFollowers(elapsed, stalled)
+	nm.watchFollowerLinks(elapsed, stalled)
 	nm.watchReach(stalled)
 	nm.watchStoreReach(elapsed, stalled)
 	observations := make([]health.Observation, len(nodes))
@@ -64,9 +69,13 @@ func (nm *nodeManager) judgeHealth(elapsed time.Duration) {
 		if verdict != (health.Verdict{}) {
 			nm.health.verdicts[node.Name] = verdict
 		}
-		if node.Stall != verdict.Stall || node.Excluded != verdict.Excluded {
+		var atFault uint32
+		if node.Role == roleStore {
+			atFault = uint32(nm.health.monitor.TimeAtFault(node.Name).Truncate(faultStep).Seconds())
+		}
+		if node.Stall != verdict.Stall || node.Excluded != verdict.Excluded || node.SecondsAtFault != atFault {
 			node = node.CloneVT()
-			node.Stall, node.Excluded = verdict.Stall, verdict.Excluded
+			node.Stall, node.Excluded, node.SecondsAtFault = verdict.Stall, verdict.Excluded, atFault
 			nm.reconfigure(&pb.Reconfigured{SetNode: node})
 		}
 	}
@@ -103,6 +112,27 @@ func (nm *nodeManager) watchFollowers(elapsed time.Duration, stalled map[string]
 		index, owes := nm.options.Group.Following(node.Name)
 		if following.Note(elapsed, index, owes && nm.serves(node)); following.Waited() >= followerStallAfter {
 			stalled[node.Name] = health.Observation{Problem: "the leader gets no acknowledgements from it", Lasted: following.Waited()}
+		}
+	}
+}
+
+// watchFollowerLinks adds an observation of each follower that could not elect a leader with some other, though that one is sound.
+func (nm *nodeManager) watchFollowerLinks(elapsed time.Duration, stalled map[string]health.Observation) {
+	var sound []*pb.Node
+	for _, node := range nm.state.config.Nodes {
+		if node.Role == roleSequencer && nm.serves(node) && stalled[node.Name].Problem == "" {
+			sound = append(sound, node)
+		} else {
+			nm.members[node.Name].deaf = 0
+		}
+	}
+	for _, node := range sound {
+		m := nm.members[node.Name]
+		unheard := slices.IndexFunc(sound, func(other *pb.Node) bool { return m.heartbeat.Silences[other.Incarnation] > 0 })
+		if m.deaf += elapsed; unheard < 0 {
+			m.deaf = 0
+		} else if m.deaf >= followerStallAfter {
+			stalled[node.Name] = health.Observation{Problem: "it does not hear from " + sound[unheard].Name}
 		}
 	}
 }

@@ -220,3 +220,34 @@ func TestAFollowerThatAcknowledgesNothingIsStalled(t *testing.T) {
 	c.pass(followerStallAfter)
 	same(t, c.stalled(), "mute")
 }
+
+func TestFrequentElectionsPutOffNoRepair(t *testing.T) {
+	for _, dead := range []bool{true, false} {
+		c, term := withStores(t, 4), 25*time.Second
+		if c.follow(5 * time.Second); dead {
+			c.stop("s2")
+			term = 8 * time.Second
+		}
+		c.start("a").submit(nil).commits()
+		for range 25 {
+			c.failOver()
+			c.follow(term, "s2")
+		}
+		same(t, c.layout(), "map[s1:12 s3:12 s4:12] 0")
+	}
+}
+
+func TestFollowersThatAreCutOffFromEachOtherAreStalled(t *testing.T) {
+	c := newCluster(t, Options{})
+	for i, name := range []string{"a", "b", "c"} {
+		c.bootReady(name, roleSequencer, uint64(2+i))
+	}
+	c.beatOf("a").Silences, c.beatOf("b").Silences = map[uint64]uint32{3: 60}, map[uint64]uint32{2: 60}
+	c.pass(followerStallAfter / 2)
+	same(t, c.stalled(), "")
+	c.pass(followerStallAfter)
+	same(t, c.stalled(), "a b")
+	c.stop("b")
+	c.pass(followerStallAfter)
+	same(t, c.stalled(), "")
+}

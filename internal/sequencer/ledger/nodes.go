@@ -79,6 +79,7 @@ type member struct {
 	cpuUs        []uint64        // a worker's totals, by tenant's number
 	knowsUse     bool            // none is missing from those
 	following    health.Progress // a sequencer's, in the log
+	deaf         time.Duration   // for how long a sequencer has not heard from some other that serves
 }
 
 func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
@@ -117,7 +118,7 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	node = node.CloneVT()
 	node.Lost, node.Draining = false, draining
 	node.Stopping = beat.Stopping || !fresh && known.Stopping
-	node.Stall, node.Excluded = known.GetStall(), known.GetExcluded()
+	node.Stall, node.Excluded, node.SecondsAtFault = known.GetStall(), known.GetExcluded(), known.GetSecondsAtFault()
 	node.Schedules = node.Schedules && !nm.yieldsQueues(node)
 	node.ForeignVersion = nm.rollback.foreignVersion(node.Name)
 	if !node.EqualVT(known) {

@@ -274,6 +274,8 @@ type Node struct {
 	Release uint32 `protobuf:"varint,34,opt,name=release,proto3" json:"release,omitempty"`
 	// The version of a store that has followed another log. The leader sets it, so that the next leader knows too.
 	ForeignVersion *uint64 `protobuf:"varint,45,opt,name=foreign_version,json=foreignVersion,proto3,oneof" json:"foreign_version,omitempty"`
+	// About how long a store has been at fault. The leader sets it, so that the next leader counts on from there.
+	SecondsAtFault uint32 `protobuf:"varint,46,opt,name=seconds_at_fault,json=secondsAtFault,proto3" json:"seconds_at_fault,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -441,6 +443,13 @@ func (x *Node) GetForeignVersion() uint64 {
 	return 0
 }
 
+func (x *Node) GetSecondsAtFault() uint32 {
+	if x != nil {
+		return x.SecondsAtFault
+	}
+	return 0
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -588,7 +597,7 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\aremoved\x18\x02 \x03(\tR\aremoved\x12+\n" +
 	"\x11oldest_generation\x18\x03 \x01(\rR\x10oldestGeneration\x122\n" +
 	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\x12%\n" +
-	"\x0eoldest_release\x18\x05 \x01(\rR\roldestRelease\"\x9e\x04\n" +
+	"\x0eoldest_release\x18\x05 \x01(\rR\roldestRelease\"\xc8\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -611,7 +620,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"knowsTrust\x12\x1a\n" +
 	"\bstopping\x18! \x01(\bR\bstopping\x12\x18\n" +
 	"\arelease\x18\" \x01(\rR\arelease\x12,\n" +
-	"\x0fforeign_version\x18- \x01(\x04H\x00R\x0eforeignVersion\x88\x01\x01B\x12\n" +
+	"\x0fforeign_version\x18- \x01(\x04H\x00R\x0eforeignVersion\x88\x01\x01\x12(\n" +
+	"\x10seconds_at_fault\x18. \x01(\rR\x0esecondsAtFaultB\x12\n" +
 	"\x10_foreign_version\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +

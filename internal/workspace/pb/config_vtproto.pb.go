@@ -147,6 +147,7 @@ func (m *Node) CloneVT() *Node {
 	r.KnowsTrust = m.KnowsTrust
 	r.Stopping = m.Stopping
 	r.Release = m.Release
+	r.SecondsAtFault = m.SecondsAtFault
 	if rhs := m.ForeignVersion; rhs != nil {
 		tmpVal := *rhs
 		r.ForeignVersion = &tmpVal
@@ -456,6 +457,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if p, q := this.ForeignVersion, that.ForeignVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.SecondsAtFault != that.SecondsAtFault {
 		return false
 	}
 	if this.Schedules != that.Schedules {
@@ -818,6 +822,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.SecondsAtFault != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondsAtFault))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ForeignVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ForeignVersion))
@@ -1261,6 +1272,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.ForeignVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ForeignVersion))
+	}
+	if m.SecondsAtFault != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SecondsAtFault))
 	}
 	if m.Schedules {
 		n += 3
@@ -2327,6 +2341,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForeignVersion = &v
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondsAtFault", wireType)
+			}
+			m.SecondsAtFault = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondsAtFault |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)
@@ -3708,6 +3741,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ForeignVersion = &v
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondsAtFault", wireType)
+			}
+			m.SecondsAtFault = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondsAtFault |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schedules", wireType)
