@@ -745,3 +745,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A copy was unchecked after 32 terms](copy-is-unchecked-after-32-terms.md) | store | fixed |
 | [Frequent elections put off all repair](elections-put-off-repair.md) | store | fixed |
 | [Followers that were cut off from each other were `up`](cut-between-followers-is-up.md) | health | fixed |
+| [A collected output was waited for without end](collected-output-is-waited-for.md) | store | fixed |

@@ -222,6 +222,6 @@ func (c *Client) RunBody(ctx context.Context, tenant, run string, body *pb.Body)
 		return nil, err
 	}
 	return join(body.Size, c.pages(ctx, body.Size, body, func(ctx context.Context, number uint64) ([]byte, error) {
-		return c.page(ctx, &pb.ReadRequest{Tenant: tenant, Shard: uint32(shard), Body: body}, body.Size, number, body)
+		return c.page(ctx, &pb.ReadRequest{Tenant: tenant, Shard: uint32(shard), Body: body, Run: run}, body.Size, number, body)
 	}))
 }

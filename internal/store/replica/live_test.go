@@ -1,11 +1,14 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/branchyard/branchyard/internal/check/storetest"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -53,4 +56,28 @@ func TestAReplicaThatIsBehindCollectsUpToItsOwnVersion(t *testing.T) {
 		t.Errorf("it holds %d bytes of %d", d.bodyBytes(), before)
 	}
 	d.checkFiles(t, d.log.Head())
+}
+
+func TestAnOutputThatIsCollectedWhileItIsReadIsNotWaitedFor(t *testing.T) {
+	d := newDisk(t, storetest.NewLog(1))
+	var end *pb.End
+	for end.GetOutput().GetSerial() == 0 {
+		entry := d.log.AddFile("f", nil)
+		ok(d.Stage(entry.Pieces()))
+		end = entry.Batch.Records[0].GetEnd()
+	}
+	run := end.Receipt.Id
+	request := &pb.ReadRequest{Shard: uint32(keys.ShardOfName(run, storetest.Shards)), Body: end.Output, Length: 1, Run: run}
+	if _, err := d.Read(request); !errors.Is(err, replica.ErrBehind) {
+		t.Errorf("before the run's end, a read gave %v", err)
+	}
+	d.log.Horizon = d.log.Head() + 1
+	ok(d.Stage(d.log.AddFile("f", nil).Pieces()))
+	d.apply()
+	must(d.Read(request))
+	d.tidy()
+	d.tidy()
+	if _, err := d.Read(request); !errors.Is(err, storeapi.ErrCollected) {
+		t.Errorf("after the collection, a read gave %v", err)
+	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -121,6 +122,11 @@ func (r *Replica) Read(request *pb.ReadRequest) (*pb.ReadReply, error) {
 		_, _, err := r.held(request.Shard)
 		if offset, length := clamp(body.Size); err == nil {
 			reply.Data, err = r.readBody(request.Shard, body, offset, length)
+		}
+		if errors.Is(err, ErrBehind) {
+			if receipt, _ := r.Receipt(&pb.ReceiptRequest{Run: request.Run}); receipt.GetEnd().GetCollected() && receipt.End.Serial == body.Serial {
+				err = storeapi.ErrCollected
+			}
 		}
 		return reply, err
 	}

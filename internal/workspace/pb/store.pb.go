@@ -1151,14 +1151,16 @@ func (x *ScanReply) GetWorkUs() uint64 {
 
 // ReadRequest reads bytes of the file that a version wrote at a path, or else of a run's body on a shard.
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Body          *Body                  `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
-	Offset        uint64                 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenant  string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Path    string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Version uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Body    *Body                  `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Offset  uint64                 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length  uint32                 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
+	// The run whose receipt names the body.
+	Run           string `protobuf:"bytes,8,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,13 @@ func (x *ReadRequest) GetLength() uint32 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
 }
 
 type ReadReply struct {
@@ -3282,7 +3291,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04hits\x18\x01 \x03(\fR\x04hits\x123\n" +
 	"\auntried\x18\x02 \x03(\v2\x19.branchyard.cluster.EntryR\auntried\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12\x17\n" +
-	"\awork_us\x18\x04 \x01(\x04R\x06workUs\"\xc7\x01\n" +
+	"\awork_us\x18\x04 \x01(\x04R\x06workUs\"\xd9\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -3290,7 +3299,8 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12,\n" +
 	"\x04body\x18\x05 \x01(\v2\x18.branchyard.cluster.BodyR\x04body\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\a \x01(\rR\x06length\"\x1f\n" +
+	"\x06length\x18\a \x01(\rR\x06length\x12\x10\n" +
+	"\x03run\x18\b \x01(\tR\x03run\"\x1f\n" +
 	"\tReadReply\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x99\x01\n" +
 	"\x0fVersionsRequest\x12\x16\n" +
