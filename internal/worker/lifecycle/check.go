@@ -65,6 +65,7 @@ func (s *session) tryToLand(staged func()) error {
 		if len(checks) == 0 {
 			return s.submit(staged)
 		}
+		s.setAside()
 		if err := s.checkAndSubmit(s, &checking{due: checks}, staged); !errors.Is(err, errCheckAgain) {
 			return err
 		}
