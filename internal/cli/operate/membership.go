@@ -44,6 +44,19 @@ func openCalledFolder() (*identity.Cluster, error) {
 	return cluster, err
 }
 
+// openOperatedFolder is for a command that acts on nodes before its first call that only the operator may make.
+func openOperatedFolder(c cli.Call) (*identity.Cluster, error) {
+	cluster, err := openCalledFolder()
+	if err != nil {
+		return nil, err
+	}
+	caller, err := c.Cluster.Ping(c.Context())
+	if err == nil && !caller.Operator {
+		err = fmt.Errorf("only the operator may configure the cluster, and the token is that of the tenant %s", caller.Tenant)
+	}
+	return cluster, err
+}
+
 func newNodeAdd() *cobra.Command {
 	return &cobra.Command{
 		Use:   "add ROLE [HOST[:PORT][@ZONE]]",
@@ -196,7 +209,7 @@ func newNodeRemove() *cobra.Command {
 }
 
 func removeNode(c cli.Call) error {
-	cluster, err := openCalledFolder()
+	cluster, err := openOperatedFolder(c)
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ certificate. For a local cluster, one call does all of that but for the joined w
 		Example: "  branchyard rotate certificates\n  branchyard rotate certificates --finish",
 		Args:    cobra.NoArgs,
 		RunE: cli.Connected(func(c cli.Call) error {
-			cluster, err := openCalledFolder()
+			cluster, err := openOperatedFolder(c)
 			if err == nil && !finish {
 				err = reissue(c, cluster)
 			}
