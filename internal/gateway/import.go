@@ -143,7 +143,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	}
 
 	result, repeated := &api.ImportResult{Unchanged: early.unchanged}, true
-	work := func(run *ownRun) error {
+	work := func(ctx context.Context, run *ownRun) error {
 		if repeated = false; !rules.Operator {
 			run.permit = &pb.Permit{WritePrefixes: tenant.WritePrefixes}
 		}
@@ -182,10 +182,10 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	}
 	if reserved == nil {
 		request := ownRequest{tenant.Name, id, "import", header.Message, header.Restore || rules.Operator, resendOf(header, rules)}
-		result.Receipt, err = g.execute(ctx, who, request, work)
+		result.Receipt, err = g.execute(ctx, who, request, func(run *ownRun) error { return run.attend(ctx, work) })
 	} else {
 		reserved.message = header.Message
-		result.Receipt, err = reserved.finish(work(reserved))
+		result.Receipt, err = reserved.finish(reserved.attend(ctx, work))
 	}
 	switch {
 	case err != nil || result.Receipt.GetOutcome() != api.Committed:
@@ -312,7 +312,7 @@ func (i *importer) send(ctx context.Context, p *part, call func() (*pb.Response,
 
 // nameConflicts finds each stale key among the changes of the commit that made it so.
 func (i *importer) nameConflicts(ctx context.Context, stale []*pb.Stale) error {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, patienceOf(ctx))
 	defer cancel()
 	var lost conflicted
 	for _, key := range stale[:min(len(stale), namedConflicts)] {

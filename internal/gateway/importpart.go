@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
@@ -16,9 +15,6 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
-
-// stagePatience is enough for the largest file on a slow disk.
-const stagePatience = 2 * time.Minute
 
 // A part is some of an import's files, and what they come to.
 type part struct {
@@ -181,8 +177,6 @@ func (i *importer) stage(ctx context.Context, p *part) (err error) {
 	if len(p.uploads) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, stagePatience)
-	defer cancel()
 	p.proofs, err = i.gateway.stores.Stage(ctx, i.tenant, p.uploads)
 	return err
 }

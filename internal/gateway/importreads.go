@@ -160,7 +160,7 @@ func readablePaths(quoted []string, rules access.Rules) (paths []string, err err
 
 // nameLastWriters makes conflicts of paths that do not have the content that the client expects.
 func (i *importer) nameLastWriters(ctx context.Context, paths []string) error {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, patienceOf(ctx))
 	defer cancel()
 	var lost conflicted
 	for _, path := range paths {

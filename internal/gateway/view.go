@@ -41,7 +41,7 @@ func (g *gateway) viewAt(ctx context.Context, at *uint64) (view, error) {
 
 // patiently bounds one read from the stores.
 func patiently[T any](ctx context.Context, read func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, patienceOf(ctx))
 	defer cancel()
 	return read(ctx)
 }
@@ -50,7 +50,7 @@ func patiently[T any](ctx context.Context, read func(context.Context) (T, error)
 func patientlyEach[T any](ctx context.Context, read func(context.Context) iter.Seq2[T, error], visit func(T) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(readPatience, cancel)
+	timer := time.AfterFunc(patienceOf(ctx), cancel)
 	defer timer.Stop()
 	for item, err := range read(ctx) {
 		if timer.Stop(); err == nil {
@@ -59,7 +59,7 @@ func patientlyEach[T any](ctx context.Context, read func(context.Context) iter.S
 		if err != nil {
 			return err
 		}
-		timer.Reset(readPatience)
+		timer.Reset(patienceOf(ctx))
 	}
 	return nil
 }
