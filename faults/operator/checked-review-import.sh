@@ -22,3 +22,6 @@ review bill
 must by apply bill
 by import mirror --rev run/bill
 once bill "after an apply and an import"
+land 'sed -i /bill/d ledger' # now the review's change would merge again
+by import mirror --rev run/bill 2>&1 | grep already_done || fail "the import was not told that the changes had landed"
+if by cat ledger | grep bill; then fail "the changes landed a second time"; fi
