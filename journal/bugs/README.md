@@ -746,3 +746,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Frequent elections put off all repair](elections-put-off-repair.md) | store | fixed |
 | [Followers that were cut off from each other were `up`](cut-between-followers-is-up.md) | health | fixed |
 | [A collected output was waited for without end](collected-output-is-waited-for.md) | store | fixed |
+| [A large revert gave up in its first attempt](large-revert-gives-up-on-a-rival.md) | reservations | fixed |
+| [A checked run from a snapshot kept nothing](checked-snapshot-run-keeps-nothing.md) | runs | fixed |
+| [A refused removal stopped the node](refused-removal-stops-the-node.md) | operator | fixed |
+| [An import was killed while it waited for a shard](import-is-killed-while-it-waits-for-a-shard.md) | store | fixed |

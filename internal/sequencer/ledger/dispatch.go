@@ -49,7 +49,7 @@ func (l *Leader) decideForAttempt(c *call) {
 	case attempt.GetSerial() == 0 || attempt.Serial >= l.state.runs.nextSerial || r != nil && r.idHash != c.idHash:
 		l.answer(c, invalid(errors.New("no such run was accepted")))
 	case r == nil:
-		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
+		l.answer(c, l.runs.answerForOldSerial(request))
 	case r.Incarnation != attempt.Incarnation || r.LastMove != attempt.Move || r.orphaned:
 		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
 	case request.GetFinish() != nil:
@@ -72,6 +72,8 @@ func (l *Leader) decideForAttempt(c *call) {
 			l.scheduler.awaitsSandbox(r)
 		}
 		l.answer(c, l.validator.check(&c.asks))
+	case request.GetRetry().GetLeavesChunks() && !r.between():
+		l.answer(c, l.runs.leaveChunks(r, request.GetRetry().Conflicts))
 	case request.GetAddChunk() != nil:
 		l.answer(c, l.validator.addChunk(r, request.GetAddChunk()))
 	case l.validator.preparesImport(r, c):

@@ -93,6 +93,34 @@ func (rm *runManager) restart(r *run, c *call) *pb.Response {
 	return rm.scheduler.started(rm.state.runs.logged(accepted.Serial))
 }
 
+// leaveChunks counts an abort and gives the run a new serial on the same worker, so that no commit publishes the lost attempt's chunks.
+func (rm *runManager) leaveChunks(r *run, conflicts []*api.Conflict) *pb.Response {
+	rm.scheduler.stopWaiting(r, &pb.Response{Status: pb.Response_FENCED})
+	if err := rm.scheduler.logAbort(r, conflicts); err != nil {
+		return invalid(err)
+	}
+	r.setLosing(false)
+	rm.state.withdraw(r)
+	accepted := r.CloneVT()
+	accepted.Serial = rm.state.runs.nextSerial
+	rm.log(&pb.Record{Kind: &pb.Record_Restarted{Restarted: &pb.Restarted{Serial: r.Serial, Accepted: accepted}}})
+	next := rm.state.runs.logged(accepted.Serial)
+	next.level, next.length, next.finished = r.level, r.length, r.finished
+	rm.scheduler.noteAbort(next, conflicts)
+	return rm.scheduler.started(next)
+}
+
+// answerForOldSerial says that the run has ended, unless the call repeats the one that gave it a new serial.
+func (rm *runManager) answerForOldSerial(request *pb.Request) *pb.Response {
+	if attempt := request.Attempt; request.GetRetry().GetLeavesChunks() {
+		r := rm.state.runs.byID(attempt.Run)
+		if r != nil && !r.orphaned && r.Incarnation == attempt.Incarnation && r.attempt() == attempt.Number && r.LostAttempt != attempt.Number {
+			return rm.scheduler.started(r)
+		}
+	}
+	return &pb.Response{Status: pb.Response_ENDED}
+}
+
 // applyOrphaned loses the attempt under way, or else the one that the run was waiting to begin.
 func (s *State) applyOrphaned(orphaned *pb.Orphaned) {
 	r := s.runs.logged(orphaned.Serial)
@@ -117,4 +145,7 @@ func (s *State) applyRestarted(restarted *pb.Restarted) {
 	s.applyAccepted(restarted.Accepted)
 	r := s.runs.logged(restarted.Accepted.Serial)
 	r.state, r.began, r.aborts, r.conflicts, r.watchers = aborted, orphan.began, orphan.aborts, orphan.conflicts, orphan.watchers
+	if !orphan.orphaned { // its worker may go on with the same branch
+		r.fork = orphan.fork
+	}
 }

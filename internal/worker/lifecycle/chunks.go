@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"slices"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -10,9 +11,31 @@ import (
 
 // Chunks
 //
-// A revert may be too large for one commit, and is then logged in chunks that its commit publishes. A chunk cannot be
-// taken back, so the attempt that logs one is the run's last. It therefore first reserves all that it depends on and
-// finds that current. Until then it loses and is retried like any other, and from then on rivals wait for it.
+// A revert may be too large for one commit, and is then logged in chunks that its commit publishes. That is costly to
+// repeat, so the attempt first reserves all that it depends on and finds that current. If it loses all the same, it is
+// retried like any other, under a new serial.
+
+// leaveChunks follows a conflict. It makes sure that no later attempt publishes this one's chunks.
+func (s *session) leaveChunks(conflicts []*api.Conflict) error {
+	if s.chunks.Load() == 0 {
+		return nil
+	}
+	next := *s.attempt.Load()
+	s.leftSerial.Store(next.Serial)
+	// A kill does not interrupt the call, since only the new serial can end the run.
+	response, err := s.call(s.lease, &pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Conflicts: conflicts, LeavesChunks: true}}})
+	if err != nil {
+		return err
+	}
+	if response.Start.Serial == next.Serial { // the leader is of release 0.4
+		return s.outOfAttempts(conflicts)
+	}
+	next.Start = response.Start
+	s.attempt.Store(&next)
+	s.chunks.Store(0)
+	s.staged = staging{}
+	return nil
+}
 
 // logChunks logs whatever the commit cannot carry, and returns the effects that are left for it.
 func (s *session) logChunks(effects *branch.Effects) (*branch.Effects, error) {

@@ -33,7 +33,7 @@ func (r *Run) fetchReceipt() error {
 		return nil
 	}
 	stored, _, err := r.host.Stores.Receipt(r.lease, r.spec.Tenant, r.spec.Id, r.end.index)
-	if stored.GetSerial() != r.serial {
+	if stored.GetSerial() != r.serial() {
 		return errors.Join(errFenced, err)
 	}
 	r.end = &over{stored.Receipt, r.end.index}

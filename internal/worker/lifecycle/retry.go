@@ -71,6 +71,9 @@ func (s *session) endAttempt(conflict *branch.Conflict, repair bool) (*pb.Retry,
 	if s.lastAttempt() {
 		return nil, s.noteFork(s.outOfAttempts(conflicts))
 	}
+	if err := s.leaveChunks(conflicts); err != nil {
+		return nil, err
+	}
 	s.setAside()
 	s.remember(s.branch, conflict.Stale)
 	s.Output.flush()

@@ -44,7 +44,6 @@ type Run struct {
 	// Output is what the run's programs have printed.
 	Output Output
 
-	serial  uint64
 	tenant  *api.Tenant
 	tenants map[string]*api.Tenant // as of its acceptance
 	// requiredCheck is the tenant's, as it was when the checks were last listed.
@@ -52,7 +51,8 @@ type Run struct {
 	attempt       atomic.Pointer[attempt]
 	tally         tally
 	slack         batching.SlackBudget
-	chunks        atomic.Uint32 // logged so far
+	chunks        atomic.Uint32 // logged so far in this attempt
+	leftSerial    atomic.Uint64 // see leaveChunks
 	family        family
 	snapshotIDs   snapshotIDs
 	moves         atomic.Uint32               // tried so far, on any worker
@@ -206,7 +206,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	if settings, err = r.host.Sequencer.Settings(r.lease, verdict.ConfigEpoch); err != nil {
 		return fenced(err)
 	}
-	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
+	r.tenant = cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
 	r.tenants = settings.Tenants
 	r.Output.hide(r.currentTenant)
 	r.Output.shelveIn(world{Run: r}.NewSpill, r.host.Memory.For(r.spec.Tenant))
@@ -234,6 +234,8 @@ func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
 	r.Output.begin(next.Attempt)
 }
 
+func (r *Run) serial() uint64 { return r.attempt.Load().Serial }
+
 func (r *Run) timeLimit() time.Duration {
 	if extended := r.extendedLimit.Load(); extended > 0 {
 		return min(time.Duration(extended), r.longestTimeLimit())
@@ -256,7 +258,7 @@ func (r *Run) lastAttempt() bool {
 	if r.request.Restart && r.request.Move == nil && !r.attempt.Load().RestartUnused {
 		usual++
 	}
-	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= cmp.Or(r.fewerAttempts(), usual)
+	return r.attempt.Load().Attempt >= cmp.Or(r.fewerAttempts(), usual)
 }
 
 // over says that the run has its receipt. It is the error of any call that did not ask for one.
@@ -288,6 +290,9 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 			_, err := r.host.Sequencer.Settings(ctx, response.ConfigEpoch)
 			return response, err
 		case pb.Response_ENDED:
+			if request.GetCheck() != nil && request.Attempt.GetSerial() <= r.leftSerial.Load() {
+				return nil, errFenced // only that attempt has ended
+			}
 			return nil, &over{response.Receipt, response.Index}
 		case pb.Response_FORBIDDEN:
 			return nil, &ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: response.Error}
@@ -301,7 +306,7 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 
 func (r *Run) currentAttempt() *pb.Attempt {
 	return &pb.Attempt{
-		Run: r.spec.Id, Serial: r.serial, Number: r.attempt.Load().Attempt,
+		Run: r.spec.Id, Serial: r.serial(), Number: r.attempt.Load().Attempt,
 		Incarnation: r.incarnation, Move: r.request.GetMove().GetNumber(),
 	}
 }

@@ -199,7 +199,7 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 	if !holder.end.receipt.ChangesKept {
 		return "", 0, fmt.Errorf("the snapshot was not stored: %s", holder.end.receipt.Detail)
 	}
-	return id, holder.serial, nil
+	return id, holder.serial(), nil
 }
 
 // acceptHolder returns the run that a snapshot will be stored with. The caller must end it.
@@ -218,7 +218,7 @@ func (r *Run) acceptHolder(id string) (*Run, error) {
 	}
 	holder := &Run{
 		host: r.host, spec: &api.RunSpec{Id: id, Tenant: r.spec.Tenant},
-		lease: r.lease, incarnation: r.incarnation, serial: verdict.Start.Serial,
+		lease: r.lease, incarnation: r.incarnation,
 	}
 	holder.begin(verdict, nil)
 	holder.slack.Start(r.host.Clock.Now())

@@ -167,7 +167,7 @@ func (r *Run) place(uploads []storeclient.Upload, upload storeclient.Upload, inl
 		return uploads, nil
 	}
 	r.ordinal++
-	body.Serial, body.Ordinal = r.serial, r.ordinal
+	body.Serial, body.Ordinal = r.serial(), r.ordinal
 	return append(uploads, upload), nil
 }
 

@@ -45,8 +45,9 @@ type watch struct {
 
 	protected   uint32 // the last attempt that asked to hold its reads
 	polled      time.Time
-	subscribed  int  // how many reads the subscription covers
-	invalidated bool // or it could not subscribe. It then polls at each look
+	serial      uint64 // that the subscription is for
+	subscribed  int    // how many reads the subscription covers
+	invalidated bool   // or it could not subscribe. It then polls at each look
 }
 
 func (w *watch) start(s *session) {
@@ -88,7 +89,7 @@ func (w *watch) end() {
 	w.ended = true
 	w.stop()
 	if w.subscribed >= 0 {
-		w.session.host.Invalidations.Cancel(w.session.serial)
+		w.session.host.Invalidations.Cancel(w.serial)
 	}
 }
 
@@ -236,8 +237,11 @@ func (w *watch) subscribe() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if reads != w.subscribed && !w.ended {
-		w.subscribed = reads
-		w.invalidated = !s.host.Invalidations.Subscribe(s.serial, since, served, w.invalidate) || w.invalidated
+		if w.subscribed >= 0 && w.serial != s.serial() {
+			s.host.Invalidations.Cancel(w.serial)
+		}
+		w.subscribed, w.serial = reads, s.serial()
+		w.invalidated = !s.host.Invalidations.Subscribe(w.serial, since, served, w.invalidate) || w.invalidated
 	}
 }
 

@@ -666,7 +666,8 @@ func (x *Orphaned) GetWithNotice() bool {
 	return false
 }
 
-// Restarted moves an orphan to another worker and a new serial. Its next attempt has yet to begin.
+// Restarted gives a new serial to an orphan, on another worker, or to a run whose aborted attempt logged chunks.
+// Its next attempt has yet to begin.
 type Restarted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`

@@ -2259,7 +2259,10 @@ type Retry struct {
 	// The worker has stopped the attempt, which did not lose.
 	Interrupted bool `protobuf:"varint,160,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// The abort was a refresh that dropped a write. Such an agent follows changes to its reads without an abort.
-	InRefresh     bool `protobuf:"varint,32,opt,name=in_refresh,json=inRefresh,proto3" json:"in_refresh,omitempty"`
+	InRefresh bool `protobuf:"varint,32,opt,name=in_refresh,json=inRefresh,proto3" json:"in_refresh,omitempty"`
+	// The attempt logged chunks, which the stores file by serial. So the abort is counted, no attempt begins, and the
+	// answer's Start has a new serial to ask again with.
+	LeavesChunks  bool `protobuf:"varint,33,opt,name=leaves_chunks,json=leavesChunks,proto3" json:"leaves_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2332,6 +2335,13 @@ func (x *Retry) GetInterrupted() bool {
 func (x *Retry) GetInRefresh() bool {
 	if x != nil {
 		return x.InRefresh
+	}
+	return false
+}
+
+func (x *Retry) GetLeavesChunks() bool {
+	if x != nil {
+		return x.LeavesChunks
 	}
 	return false
 }
@@ -3683,7 +3693,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06Permit\x12\x1a\n" +
 	"\breviewed\x18\x01 \x01(\bR\breviewed\x12!\n" +
 	"\fpassed_check\x18\x02 \x03(\tR\vpassedCheck\x12%\n" +
-	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\x82\x02\n" +
+	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\xa7\x02\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
@@ -3691,7 +3701,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\x12!\n" +
 	"\vinterrupted\x18\xa0\x01 \x01(\bR\vinterrupted\x12\x1d\n" +
 	"\n" +
-	"in_refresh\x18  \x01(\bR\tinRefresh\"\x9f\x02\n" +
+	"in_refresh\x18  \x01(\bR\tinRefresh\x12#\n" +
+	"\rleaves_chunks\x18! \x01(\bR\fleavesChunks\"\x9f\x02\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +

@@ -762,6 +762,7 @@ func (m *Retry) CloneVT() *Retry {
 	r.SurvivesOverride = m.SurvivesOverride
 	r.Interrupted = m.Interrupted
 	r.InRefresh = m.InRefresh
+	r.LeavesChunks = m.LeavesChunks
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*api.Conflict, len(rhs))
 		for k, v := range rhs {
@@ -2527,6 +2528,9 @@ func (this *Retry) EqualVT(that *Retry) bool {
 		return false
 	}
 	if this.InRefresh != that.InRefresh {
+		return false
+	}
+	if this.LeavesChunks != that.LeavesChunks {
 		return false
 	}
 	if this.Interrupted != that.Interrupted {
@@ -5348,6 +5352,18 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.LeavesChunks {
+		i--
+		if m.LeavesChunks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.InRefresh {
 		i--
 		if m.InRefresh {
@@ -7502,6 +7518,9 @@ func (m *Retry) SizeVT() (n int) {
 		n += 3
 	}
 	if m.InRefresh {
+		n += 3
+	}
+	if m.LeavesChunks {
 		n += 3
 	}
 	if m.Interrupted {
@@ -13348,6 +13367,26 @@ func (m *Retry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InRefresh = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavesChunks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeavesChunks = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
@@ -21508,6 +21547,26 @@ func (m *Retry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InRefresh = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavesChunks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeavesChunks = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
