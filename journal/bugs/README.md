@@ -127,6 +127,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Parked commits became one entry that could not be sent](parked-commits-one-entry.md) | ledger | fixed |
 | [A deep import grew three sequencers to 116 GB](deep-import-stops-cluster.md) | ledger | fixed |
 | [A large commit deposed each leader on a slow link](large-commit-topples-leaders.md) | ledger | fixed |
+| [A large commit cost a worker its lease](large-commit-costs-a-worker-its-lease.md) | ledger | fixed |
 | [A run lost a sixth conflict](sixth-conflict-abort.md) | ledger | fixed |
 | [`kill --tenant` missed a lost worker's queue](kill-tenant-misses-lost-queue.md) | ledger | fixed |
 | [A holder with no sandbox deadlocked a worker](holder-without-sandbox-deadlocks.md) | ledger | fixed |

@@ -151,6 +151,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 	sent := time.Now()
 	response, err := l.Call(ctx, request)
 	if err != nil {
+		l.noteLateHeartbeat()
 		l.node.SetHealth(node.Health{Note: join(l.whyUnheard(err), beat.Note), Stall: beat.Problem})
 		return false
 	}

@@ -54,6 +54,8 @@ type Link struct {
 
 	waiting  atomic.Int32 // calls under way
 	answered atomic.Bool  // some call was, since watch last looked
+	// backlog is the call that followed the last late heartbeat.
+	backlog atomic.Pointer[probe]
 	// refusal is the last error that a peer gave to a search for the leader.
 	refusal    atomic.Pointer[rpc.RemoteError]
 	logRefusal sync.Once
@@ -106,7 +108,7 @@ func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, err
 	for request = WithChallenge(request, 1); ; {
 		target := l.target.Load()
 		l.waiting.Add(1)
-		response, err := target.method().Call(ctx, target.Client, request)
+		response, err := target.method().Call(ctx, l.clientFor(target, request), request)
 		if l.waiting.Add(-1); err == nil && !l.answered.Load() {
 			l.answered.Store(true)
 		}
@@ -146,7 +148,7 @@ func (l *Link) Relay(request *pb.Request, reply func(*pb.Response, error)) {
 }
 
 func (l *Link) relay(target *route, request *pb.Request, reply func(*pb.Response, error)) {
-	target.method().Go(target.Client, request, func(response *pb.Response, err error) {
+	target.method().Go(l.clientFor(target, request), request, func(response *pb.Response, err error) {
 		if err != nil || response.Status == pb.Response_NOT_LEADER {
 			l.replace(target)
 			response = &pb.Response{Status: pb.Response_NOT_LEADER}

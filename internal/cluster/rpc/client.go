@@ -27,7 +27,7 @@ const (
 	sendingLasts = time.Second
 )
 
-// Pool holds one client for each address.
+// Pool holds the clients for each address.
 type Pool struct {
 	tls     *tls.Config
 	routes  map[string]string
@@ -75,10 +75,21 @@ func (p *Pool) To(address string) *Client {
 	return client.(*Client)
 }
 
-// Drop forgets the client for an address that no node has any more, and fails its calls.
+// aside is the key of an address's second client.
+type aside string
+
+// Aside returns a second client for the same node, whose calls do not wait behind this one's.
+func (c *Client) Aside() *Client {
+	client, _ := c.pool.clients.LoadOrStore(aside(c.address), &Client{pool: c.pool, address: c.address})
+	return client.(*Client)
+}
+
+// Drop forgets the clients for an address that no node has any more, and fails their calls.
 func (p *Pool) Drop(address string) {
-	if client, found := p.clients.LoadAndDelete(address); found {
-		client.(*Client).Reset()
+	for _, key := range []any{address, aside(address)} {
+		if client, found := p.clients.LoadAndDelete(key); found {
+			client.(*Client).Reset()
+		}
 	}
 }
 
