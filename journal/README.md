@@ -34,6 +34,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [the-floor-of-refresh](the-floor-of-refresh.md) | Could any order of commits shorten the wait of agents that refresh? |
 | [holding-by-age](holding-by-age.md) | Which reservations land agents that last minutes, and why is that not the rule for all runs? |
 | [urgent-commits](urgent-commits.md) | When may a short commit abort a long run, and can the threshold of reads go? |
+| [claims](claims.md) | What keeps younger runs from overtaking a waiter for ever? |
 | [hung-runs-and-floods](hung-runs-and-floods.md) | What did the slowest runs wait for, and why did long runs not land on full workers? |
 | [wide-runs](wide-runs.md) | Why did the backlog of wide runs grow, when the model said that it would not? |
 | [protected-reads-and-patient-agents](protected-reads-and-patient-agents.md) | Why does a writer pass protected reads after a minute? |

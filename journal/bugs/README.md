@@ -751,3 +751,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A checked run from a snapshot kept nothing](checked-snapshot-run-keeps-nothing.md) | runs | fixed |
 | [A refused removal stopped the node](refused-removal-stops-the-node.md) | operator | fixed |
 | [An import was killed while it waited for a shard](import-is-killed-while-it-waits-for-a-shard.md) | store | fixed |
+| [Later readers starved a parked commit](later-readers-starve-a-parked-commit.md) | reservations | fixed |
+| [Two lines starved a parked commit](two-lines-starve-a-parked-commit.md) | reservations | fixed |
+| [Narrow holders starved a wide run](narrow-holders-starve-a-wide-run.md) | reservations | fixed |

@@ -79,11 +79,13 @@ type Table struct {
 	now      time.Duration
 	tickets  uint64
 	meetings meetings
+
+	readClaims, writeClaims claimants
 }
 
 // NewTable returns an empty table with the default policy.
 func NewTable() *Table {
-	return &Table{policy: DefaultPolicy(), locks: lockMap{slots: make([]lockSlot, fewestSlots)}}
+	return &Table{policy: DefaultPolicy(), locks: lockMap{slots: make([]lockSlot, fewestSlots)}, readClaims: claimants{}, writeClaims: claimants{}}
 }
 
 // SetPolicy changes how waiters are scheduled.

@@ -24,6 +24,7 @@ import (
 //   - An attempt does not start, and so holds nothing, while a reader holds what it will change later.
 //   - An attempt that Yields is in nobody's way while it waits for a reader. Its reads do not stop a writer that
 //     came before them, that would change more keys, that holds the key, or that is OverBudget.
+//   - Only one that younger runs keep overtaking stands in their way at all its keys. See claim.go.
 //
 // Two kinds of writer cannot count on fitting a whole attempt between two batches: a wide one, and one that has failed
 // to once. Those run ahead. They think while the readers do, keep their few reads, and wait at their late writes.
@@ -67,6 +68,7 @@ func (r Request) runsAhead(missedATurn bool) bool {
 type wait struct {
 	purpose Purpose
 	obstacle
+	seniority seniority
 	place     int // among its blocker's dependents
 	ready     bool
 	declared  bool       // its intents
@@ -94,6 +96,7 @@ const (
 	aPlaceInLine
 	// aComingWrite is an intent of a run that holds by age, or of a parked commit.
 	aComingWrite
+	aClaim
 )
 
 func (o obstacle) holds() bool { return o.kind <= aWriter }
@@ -109,7 +112,7 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		t.Leave(o)
 	}
 	if o.wait == nil {
-		o.wait = &wait{purpose: request.Purpose}
+		o.wait = &wait{purpose: request.Purpose, seniority: seniority{began: t.now}}
 		t.countMeetings(o, request)
 	}
 	w := o.wait
@@ -136,7 +139,7 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		o.ticket = t.nextTicket()
 	}
 	if found.blocker == nil {
-		found = t.writerInTheWay(o, request)
+		found = cmp.Or(t.writerInTheWay(o, request), t.claimInTheWay(o, request))
 	}
 	if found.blocker == nil {
 		t.declare(o, request.Later)
@@ -148,6 +151,7 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		t.declare(o, request.Later)
 	}
 	t.sleep(o, found)
+	t.noteObstacle(o, request)
 	if found != previous && o.yielding() { // callers ask again every few seconds
 		t.wakeDependents(o)
 	}
@@ -169,6 +173,7 @@ func (t *Table) Leave(o *Owner) {
 	}
 	t.detach(o)
 	t.leaveLines(o)
+	t.dropClaims(o)
 	o.wait = nil
 }
 
@@ -205,7 +210,7 @@ func (o *Owner) Dependents() []*Owner {
 // Obstacle returns whom a waiter sleeps on, if anyone, and whether that one is only earlier in line.
 func (o *Owner) Obstacle() (blocker *Owner, earlierInLine bool) {
 	blocker, _ = o.Blocker()
-	return blocker, blocker != nil && o.wait.kind == aPlaceInLine
+	return blocker, blocker != nil && (o.wait.kind == aPlaceInLine || o.wait.kind == aClaim)
 }
 
 // WaitsFor returns whom the owner or its batch waits for, if it knows.
@@ -327,7 +332,7 @@ func (t *Table) sleep(o *Owner, found obstacle) {
 	w, blocker := o.wait, found.blocker
 	w.obstacle, w.place = found, len(blocker.dependents)
 	blocker.dependents = append(blocker.dependents, o)
-	if found.kind == aReader || found.kind == aComingWrite || w.purpose == Commit {
+	if found.kind == aReader || found.kind == aComingWrite || found.kind == aClaim || w.purpose == Commit {
 		t.leaveLines(o)
 		return
 	}
