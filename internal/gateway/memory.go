@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/budget"
@@ -55,6 +56,8 @@ var processPools = sync.OnceValue(func() *pools { return newPools(cgroup.MemoryL
 type account struct {
 	pools  *pools
 	tenant string
+	// wholeCall adds up what this account and those of the call's other parts hold.
+	wholeCall *[uses]atomic.Int64
 
 	mutex sync.Mutex
 	held  [uses]int64
@@ -63,7 +66,7 @@ type account struct {
 type accountKey struct{}
 
 func withAccount(ctx context.Context, p *pools, tenant string) (context.Context, *account) {
-	a := &account{pools: p, tenant: tenant}
+	a := &account{pools: p, tenant: tenant, wholeCall: new([uses]atomic.Int64)}
 	return context.WithValue(ctx, accountKey{}, a), a
 }
 
@@ -77,7 +80,13 @@ func (a *account) another() *account {
 	if a == nil {
 		return nil
 	}
-	return &account{pools: a.pools, tenant: a.tenant}
+	return &account{pools: a.pools, tenant: a.tenant, wholeCall: a.wholeCall}
+}
+
+// set needs the mutex.
+func (a *account) set(u use, bytes int64) {
+	a.wholeCall[u].Add(bytes - a.held[u])
+	a.held[u] = bytes
 }
 
 // noRoom has no Retry-After, which tells a client that this try took no effect.
@@ -99,11 +108,11 @@ func (a *account) hold(u use, bytes int64) error {
 	} else if more > 0 && !a.pools[u].TryTake(a.tenant, more) {
 		// Asked for as a whole it may be the tenant's only one, which can be larger.
 		a.pools[u].Give(a.tenant, a.held[u])
-		if a.held[u] = 0; !a.pools[u].TryTake(a.tenant, bytes) {
+		if a.set(u, 0); !a.pools[u].TryTake(a.tenant, bytes) {
 			return a.noRoom()
 		}
 	}
-	a.held[u] = bytes
+	a.set(u, bytes)
 	return nil
 }
 
@@ -117,10 +126,8 @@ func (a *account) release(first use) {
 // shortages counts how often the tenant's calls have lacked room in the pools that this call's answer is in.
 // holds is false if it is in none.
 func (a *account) shortages() (count uint64, holds bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	for u := forReads; u < uses; u++ {
-		if a.held[u] > 0 {
+		if a.wholeCall[u].Load() > 0 {
 			count, holds = count+a.pools[u].Shortages(a.tenant), true
 		}
 	}
@@ -159,10 +166,10 @@ func makeRoom(ctx context.Context, size uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, memoryPatience)
 	defer cancel()
 	a.pools[u].Give(a.tenant, a.held[u])
-	if a.held[u] = 0; !a.pools[u].Take(ctx, a.tenant, bytes) {
+	if a.set(u, 0); !a.pools[u].Take(ctx, a.tenant, bytes) {
 		return a.noRoom()
 	}
-	a.held[u] = bytes
+	a.set(u, bytes)
 	return nil
 }
 
