@@ -176,7 +176,7 @@ func (w *world) heartbeat() {
 			// Queues wander: at any time a third of the tenants have none, and a third have twice the mean.
 			runs, part := w.arrived[t.ID], (i+int(w.now/(20*time.Second)))%3
 			waiting := float64(runs*part) * w.backlog.Seconds()
-			beat.Demands = append(beat.Demands, &pb.Demand{Tenant: t.ID, WaitingRuns: uint32(waiting), WaitingUs: int64(1000 * waiting), WorkUs: int64(1000 * runs)})
+			beat.Demands = append(beat.Demands, &pb.Demand{Tenant: t.ID, WaitingRuns: uint32(waiting), WorkUs: int64(1000 * runs)})
 		}
 	}
 	clear(w.arrived)

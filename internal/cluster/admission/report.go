@@ -7,7 +7,6 @@ import (
 )
 
 // Report returns what each tenant has had since the last report and what it has waiting, for the leader's accounts.
-// Only a leader of release 0.3 reads the amount of work that waits.
 func (c *Controller) Report() (demands []*pb.Demand) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -16,17 +15,16 @@ func (c *Controller) Report() (demands []*pb.Demand) {
 	}
 	for _, l := range c.lines {
 		var runs int
-		var waiting time.Duration
 		for i := range l.queues {
 			if q := &l.queues[i]; q.waited(c.progress) > backlogTicks {
-				runs, waiting = runs+q.len(), waiting+time.Duration(q.len())*(q.usualWork+q.usualCPU)
+				runs += q.len()
 			}
 		}
 		work := time.Duration(l.work.Load() - l.reported)
 		l.reported += int64(work)
-		if work != 0 || waiting > 0 {
+		if work != 0 || runs > 0 {
 			demands = append(demands, &pb.Demand{
-				Tenant: l.tenant, WorkUs: work.Microseconds(), WaitingUs: waiting.Microseconds(), WaitingRuns: uint32(runs),
+				Tenant: l.tenant, WorkUs: work.Microseconds(), WaitingRuns: uint32(runs),
 			})
 		}
 	}

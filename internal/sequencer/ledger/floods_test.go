@@ -39,7 +39,7 @@ func TestAFloodsHolderIsSparedWhileFewCommitsWaitForIt(t *testing.T) {
 
 func TestWhereAllWaitAlikeNoneFloods(t *testing.T) {
 	c := flooded(t)
-	c.beats[0].Demands = []*pb.Demand{{Tenant: "flood", WaitingUs: 1, WaitingRuns: 120}, {Tenant: api.DefaultTenant, WaitingUs: 1, WaitingRuns: 18}}
+	c.beats[0].Demands = []*pb.Demand{{Tenant: "flood", WaitingRuns: 120}, {Tenant: api.DefaultTenant, WaitingUs: 1, WaitingRuns: 18}}
 	c.flow(10, map[string]int{"flood": 100, api.DefaultTenant: 5})
 	c.startAs("flood", "holder").losing(4).reserve(files("a"), nil).ok()
 	c.start("writer").submit(nil, create("a")).waits()

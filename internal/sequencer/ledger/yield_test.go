@@ -12,7 +12,7 @@ import (
 
 // queue has the worker report that some of a tenant's runs wait to start, from now on.
 func (c *cluster) queue(tenant string, runs int) {
-	c.beats[0].Demands = []*pb.Demand{{Tenant: tenant, WaitingUs: int64(1000 * runs), WaitingRuns: uint32(runs)}}
+	c.beats[0].Demands = []*pb.Demand{{Tenant: tenant, WaitingRuns: uint32(runs)}}
 }
 
 // flow lands some commits of each tenant in each second.
