@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 func TestTheGitCallsOfAgentsAndToolsWork(t *testing.T) {
@@ -210,4 +211,14 @@ func TestAFilesHistoryReachesPastTheNewestVersions(t *testing.T) {
 		git show --name-only --format=%s "$(git log --format=%h --grep Edit top)"`, "--dry-run")
 	sameAsGit(t, got, "Last\nVersions 1 to 512, as one commit\nThird\nSecond\nFirst\nLast\nAgain\nEdit 2\nFirst\n"+
 		"summary First\nsummary Edit 2\nsummary Again\nsummary Last\nEdit 2\n\nd/e/g.go\ntop\n")
+
+	const old = "old=$(git log -1 --format=%H far/x/y/f); "
+	got = c.sh(old+`git merge-base --is-ancestor $old HEAD; git branch --contains $old; git log --format=%s $old.. -- far/x/y/f z/f
+		git branch fix $old; git worktree add -q /tmp/w fix; (cd /tmp/w; echo mine >> z/f; git commit -qam Mine)
+		git log --format=%s main..fix; git merge -q --no-edit fix; git diff --name-only origin/main`, "--dry-run")
+	sameAsGit(t, got, "* main\nMine\nz/f\n")
+	t.Run("KnownCommitsOfTwoFilesAreUnrelated", func(t *testing.T) {
+		receipt := c.with(t).run(old+"git merge-base --is-ancestor $old $(git log -1 --format=%H d/e/g.go)", "--dry-run")
+		known.Issue(t, receipt.GetExitCode() == 0, receipt)
+	})
 }

@@ -13,6 +13,7 @@ A model that also wrote the fixes tried these. The labels are those of the list 
 | K13, a worker killed with its launcher | Nothing stayed in FUSE. One try |
 | K15, K18 and K32 | Shown, and left: [the import](bugs/import-published-in-one-step.md), [the old command line](bugs/old-node-remove-hangs.md), [the judge](bugs/judge-is-lenient.md) |
 | K16 and K17, slow stores | Left: [the log](bugs/log-outgrows-a-slow-replica.md), [throughput](bugs/slow-stores-collapse.md) |
+| git: `subtree add`, an index of version 4, `stash push -u -- DIR`, and `read-tree -mu` or `rebase --autostash` over an untracked file | Each gave what a clone gives. One try |
 | K20 | A stated limit |
 | Another sender of an id is refused, and the first request lands | By reading, the refusal is true when it is given, and the refused request never runs. Its sender sees the same if the other request is first sent just after. Not changed |
 | A client of 0.4 misses a conflict's reply | By reading, a repeated call gets the conflict again, so it takes a client that dies or gives up, and then commits anew. The worker cannot tell that from one that heard. Refusing every `Commit` without `confirms` would end old clients' open branches during the upgrade. Not changed |

@@ -712,6 +712,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An intent to add cut the index short](reset-after-add-n-drops-the-index.md) | git | fixed |
 | [`git checkout-index` missed a new file](checkout-index-misses-a-new-file.md) | git | fixed |
 | [`git ls-files` and `git grep` showed untracked files](git-lists-untracked-files.md) | git | fixed |
+| [Git in a hook listed old names](nested-git-lists-old-names.md) | git | fixed |
+| [`git show` destroyed an open branch](git-show-destroys-an-open-branch.md) | git | fixed |
+| [An old commit was no ancestor of the trunk (partly open)](old-commit-is-no-ancestor.md) | git | open |
+| [Another program fails on a file that has just changed (open)](another-program-fails-on-a-changed-file.md) | git | open |
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
 | [A visit to an old commit widened later reads](old-visit-widens-later-reads.md) | git | fixed |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |

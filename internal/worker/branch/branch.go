@@ -128,6 +128,7 @@ type Branch struct {
 	debts
 	looks      uint64 // see Looks
 	beganStale bool   // from a snapshot, as any new attempt would
+	repairs    bool   // it will settle a conflict by itself
 	refreshes  bool   // the agent has asked for one
 }
 

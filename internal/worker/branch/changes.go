@@ -51,18 +51,22 @@ func (b *Branch) RefusePast(path string, version uint64) error {
 
 // refusePast ends the attempt with a conflict. One that must not be stopped has its origin moved, and may ask again.
 func (b *Branch) refusePast(e *entry) error {
-	if b.refreshes || b.guard.Token {
+	if b.mustNotStop() {
 		b.options.Version = b.version
 		return errHistoryMoved
 	}
 	return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(e.path), Version: cmp.Or(e.base.GetVersion(), b.version)}}})
 }
 
-// MustNotStop reports whether a conflict may not end the attempt: it has the token, or its agent refreshes.
+// MustNotStop reports whether a conflict may not end the attempt: it has the token, it is open, or its agent refreshes or repairs.
 func (b *Branch) MustNotStop() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.refreshes || b.guard.Token
+	return b.mustNotStop()
+}
+
+func (b *Branch) mustNotStop() bool {
+	return b.refreshes || b.repairs || b.guard.Token || b.options.Open && !b.times.IsCheckout()
 }
 
 var errHistoryMoved = withErrno(errors.New("it has just changed, so ask again"), syscall.EAGAIN)

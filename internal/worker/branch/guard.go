@@ -256,5 +256,5 @@ func (b *Branch) Check() {
 func (b *Branch) KeepGoing() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.guard.StopEarly = false
+	b.guard.StopEarly, b.repairs = false, true
 }

@@ -93,6 +93,8 @@ type Request struct {
 	ShowsContent bool
 	// Objects are the ids of the commits and trees that it names.
 	Objects []string
+	// Related are the ids of the commits whose ancestors it may look at. They matter only after Reply.HasOlder.
+	Related []string
 	// Targets are those that it goes to or takes back. Each is three words: for HEAD~2, the name HEAD, the id of that,
 	// and the id of the whole. Visits says that the branch stays where it is, for the agent to return to.
 	Targets []string
@@ -144,6 +146,8 @@ type Reply struct {
 	Tree string
 	// Grafts is the path of a file of those, if the command needs one.
 	Grafts string
+	// HasOlder says that git has been shown commits which are the trunk's ancestors only by a graft.
+	HasOlder bool
 
 	// Shape is the one that was asked for, or else Partial with nothing omitted.
 	Shape   string
@@ -167,13 +171,14 @@ func (r *Request) fields() []any {
 		&r.Shape, &r.WritesTree, &r.AssumeUnchanged, &r.Index, &r.Omitted, &r.ListsNames,
 		&r.FollowsFiles, &r.Trunk, &r.Token, &r.Listed, &r.ShowsIDs, &r.ShowsContent, &r.ShowsTrees, &r.Printed,
 		&r.Visits, &r.OnlyPaths, &r.Asked, &r.Spans, &r.Globs, &r.Compared, &r.NoSubmodules, &r.ComparesAny, &r.Copied, &r.Reverts,
+		&r.Related,
 	}
 }
 
 func (r *Reply) fields() []any {
 	return []any{
 		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotStop, &r.Outdated,
-		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs,
+		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs, &r.HasOlder,
 	}
 }
 

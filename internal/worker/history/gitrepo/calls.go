@@ -92,7 +92,10 @@ func (c *call) open() error {
 		if err := c.catchUp(named, listsNames); err != nil {
 			return err
 		}
+	} else if err := c.dependOnListed(c.listings(""), identified); err != nil { // the repository may be behind the branch
+		return err
 	}
+	c.reply.HasOlder = len(c.olderTips) > 0
 	if c.Asked {
 		c.logged = 0
 	} else if (c.FollowsFiles || c.ShowsTrees) && !c.Nested {
@@ -151,10 +154,8 @@ func (c *call) makeReady() (err error) {
 			return err
 		}
 	}
-	if c.FollowsFiles {
-		if err := c.graftOlder(current.trunk); err != nil {
-			return err
-		}
+	if err := c.graftOlder(current.trunk); err != nil {
+		return err
 	}
 	if c.Shape != gitcall.NoIndex {
 		if current, err = c.prepareIndex(current, named); err != nil {

@@ -68,8 +68,10 @@ type Repository struct {
 	// calling is held by a call on the socket, and guards the rest.
 	calling   sync.Mutex
 	watched   watchedFiles
-	grafted   map[string]bool
 	described Description
+	// These have the tip of each chain of older commits, by its name and by each of its commits.
+	grafted   map[string]gitformat.ID
+	olderTips map[gitformat.ID]gitformat.ID
 	// visited has the commits that HEAD has been at since the last move, and those that the move made.
 	visited map[gitformat.ID]bool
 	// madeElsewhere has the commits of other work trees whose files git may write.

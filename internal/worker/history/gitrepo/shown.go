@@ -103,6 +103,11 @@ func (c *call) readTreeAt(top string) error {
 	if err != nil {
 		return err
 	}
+	return c.dependOnListed(queries, files)
+}
+
+// dependOnListed is dependOn for some files, and for listings that have been recorded.
+func (c *call) dependOnListed(queries []agent.Query, files []string) error {
 	for _, query := range queries {
 		changed, err := c.namesChangedSinceShown(query)
 		if err != nil {

@@ -33,6 +33,11 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 			return err
 		}
 	}
+	if opened.HasOlder {
+		if err := c.addRelated(request); err != nil {
+			return err
+		}
+	}
 	index := resolve(confine.Workspace, cmp.Or(os.Getenv(indexVariable), gitcall.Index))
 	if index == gitDir+"/index" {
 		index = absolute(gitcall.Index)

@@ -82,7 +82,7 @@ func (c *command) request() *gitcall.Request {
 	}
 	if c.comparesHead() {
 		request.Compared = c.dashedPaths()
-	} else if c.printsRootID() {
+	} else if c.printsRootID() || c.name == "worktree" && slices.Contains(c.args, "add") {
 		request.Compared, request.ComparesAny = []string{""}, true
 	}
 	if c.scans { // the shadow has this directory
@@ -347,6 +347,15 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 			request.Targets = append(request.Targets, start, ids[start], ids[name])
 		}
 	}
+	return err
+}
+
+// addRelated is addRevisions for a command that may only ask how commits are related. Another work tree has its own HEAD.
+func (c *command) addRelated(request *gitcall.Request) error {
+	words, _ := beforeDashes(c.args)
+	names := slices.DeleteFunc(append(revisionsAmong(words), "HEAD"), func(name string) bool { return strings.Contains(name, ":") })
+	ids, err := c.resolve(names)
+	request.Related = ids.of(names)
 	return err
 }
 
