@@ -3,6 +3,7 @@ package branch
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -138,9 +139,16 @@ func (f FS) isGitSetting(path string) bool {
 // revision, and gives up if it cannot tell.
 func (f FS) missingToGit(err error) error {
 	if errors.Is(err, ErrForbidden) && f.calledByGit() {
-		return syscall.ENOENT
+		return errHiddenFromGit
 	}
 	return err
+}
+
+var errHiddenFromGit = fmt.Errorf("%w", syscall.ENOENT)
+
+// IsMissingToAll takes the error of a lookup that found nothing, and reports whether any other program would get it too.
+func (f FS) IsMissingToAll(path string, err error) bool {
+	return path != gitcall.FullIndex && !errors.Is(err, errHiddenFromGit)
 }
 
 // permissionsAt returns those of a new file. Git rewrites a file by making it anew, and knows only whether it is

@@ -25,7 +25,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		info, err := r.fs.Stat(path)
 		if errors.Is(err, syscall.ENOENT) {
 			m.nodes.remove(r.node, name, nil)
-			if m.device.exact {
+			if m.device.exact && r.fs.IsMissingToAll(path, err) {
 				*out = fuse.EntryOut{EntryValid: forever}
 				return nil
 			}
