@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import binascii
 import contextlib
 import hashlib
 import json
@@ -221,7 +222,7 @@ class Cluster:
 
     def read(self, path: str, at: int | None = None) -> bytes:
         """Return a file of at most 16 MiB."""
-        return base64.b64decode(self.call("Read", {"path": _quote(path), "at": at}).get("data", ""))
+        return binascii.a2b_base64(self.call("Read", {"path": _quote(path), "at": at}).get("data", ""))
 
     def counter(self, key: str, at: int | None = None) -> int:
         """Return a counter's value."""

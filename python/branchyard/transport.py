@@ -255,13 +255,13 @@ class Transport:
 
 
 def _read(response: http.client.HTTPResponse) -> Any:
-    content = response.read()
+    content = response.read().decode(errors="replace")  # so that the bytes are not kept beside the text
     if response.headers.get_content_type() != "application/json":
         raise ClusterError("unavailable", f"it answered {response.status} {response.reason}, as no gateway does")
     try:
         reply = json.loads(content)
     except ValueError:  # with no length among the headers, http.client takes the end of the connection for the reply's
-        raise http.client.IncompleteRead(content) from None
+        raise http.client.IncompleteRead(content.encode()) from None
     if response.status == 200:
         return reply
     if reply.get("code") in ("resource_exhausted", "unavailable") and "Retry-After" in response.headers:
