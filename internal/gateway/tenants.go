@@ -201,19 +201,33 @@ func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*
 }
 
 func (g *gateway) RevokeTokens(ctx context.Context, request *api.TokenRequest) (*api.Empty, error) {
+	token := strings.TrimSpace(request.Token)
 	_, err := g.changeTenant(ctx, request.Fence, request.Tenant, false, func(tenant *api.Tenant) error {
-		if tenant.TokenHashes = withoutToken(tenant.TokenHashes, request.Token); request.Token == "" {
+		had := len(tenant.TokenHashes)
+		if tenant.TokenHashes = withoutToken(tenant.TokenHashes, token); request.Token == "" {
 			tenant.TokenHashes = nil
+		} else if len(tenant.TokenHashes) == had {
+			return g.checkMayBeRevoked(callerOf(ctx).roster, token)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	return &api.Empty{}, err
+}
+
+// checkMayBeRevoked judges a token that its tenant does not have. Only a repeated revocation is no mistake.
+func (g *gateway) checkMayBeRevoked(roster *roster, token string) error {
+	hash := pki.HashToken(token)
+	switch owner := roster.tokens[string(hash)]; {
+	case owner != nil:
+		return invalid("that token is for the tenant %q, and is still valid", owner.Name)
+	case g.node.IsAdmin(token):
+		return invalid("that token is the operator's, and is still valid: use `branchyard rotate token`")
+	case slices.ContainsFunc(roster.config.JoinKeys, func(key *api.JoinKey) bool { return bytes.Equal(key.TokenHash, hash) }):
+		return invalid("that is a join token, and is still valid: use `branchyard node revoke`")
+	case !g.node.Settings.Credentials.CouldHaveMade(token):
+		return invalid("that is not a whole token of this cluster, so nothing was revoked")
 	}
-	if owner := g.currentRoster().tokens[string(pki.HashToken(request.Token))]; owner != nil && owner.Name != request.Tenant {
-		return nil, invalid("that token is for the tenant %q, and is still valid", owner.Name)
-	}
-	return &api.Empty{}, nil
+	return nil
 }
 
 func withoutToken(hashes [][]byte, token string) [][]byte {

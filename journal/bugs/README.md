@@ -759,3 +759,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Later readers starved a parked commit](later-readers-starve-a-parked-commit.md) | reservations | fixed |
 | [Two lines starved a parked commit](two-lines-starve-a-parked-commit.md) | reservations | fixed |
 | [Narrow holders starved a wide run](narrow-holders-starve-a-wide-run.md) | reservations | fixed |
+| [A revocation left the token valid](revoke-leaves-the-token-valid.md) | tenants | fixed |
