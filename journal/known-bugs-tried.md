@@ -33,3 +33,7 @@ It also ran seeded comparisons on a real cluster, and found no fault with them:
 | searches of 30,000 files while three of four stores were replaced | 470 runs |
 
 An open branch does not move off a stopping worker during a check, but loses nothing by that. The worker waited: one branch landed, one kept its changes after a failed check, and one moved with its `/tmp` after a conflict. One try each.
+
+`revert --all-of` can conflict on a marker after a chain of reverts. By reading, that is right: another tenant has undone the same commit again, and undoing it twice would subtract twice.
+
+150 Python threads that each read a file of 15 MB took 7.8 GB, while each gateway stayed under 0.5 GB. With two copies fewer they took 4.9 to over 7 GB. A lock around the decoding did not help.

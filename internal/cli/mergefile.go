@@ -57,7 +57,7 @@ func (o *mergeFileOptions) run(command *cobra.Command, files []string) error {
 	if result["merged"] = conflict == nil; conflict != nil {
 		result["conflict"] = conflict.Error()
 		err = fmt.Errorf("conflict in %s under the rule %s: %s", Inert(o.name), cmp.Or(rule.Kind, "none"), Inert(conflict.Error()))
-	} else if result["content"] = string(merged); o.write {
+	} else if withContent(result, "content", merged); o.write {
 		var ours string
 		if ours, err = filepath.EvalSymlinks(files[1]); err == nil {
 			err = renameio.WriteFile(ours, merged, 0o666, renameio.WithTempDir(filepath.Dir(ours)))

@@ -760,3 +760,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Two lines starved a parked commit](two-lines-starve-a-parked-commit.md) | reservations | fixed |
 | [Narrow holders starved a wide run](narrow-holders-starve-a-wide-run.md) | reservations | fixed |
 | [A revocation left the token valid](revoke-leaves-the-token-valid.md) | tenants | fixed |
+| [`entry` missed pins in a file with CR endings](entry-misses-pins-with-cr-endings.md) | rules | fixed |
+| [`merge-file --json` garbled Latin-1](merge-file-json-garbles-latin1.md) | clients | fixed |

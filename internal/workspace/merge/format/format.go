@@ -105,7 +105,7 @@ func (f *Format) Parse(text string) (*Node, error) {
 	root, err := f.parse(text, len(text)-len(strings.TrimPrefix(text, ByteOrderMark)))
 	if err == nil {
 		root.Start, root.End = 0, len(text)
-		err = root.checkKeys()
+		err = errors.Join(checkEndings(text), root.checkKeys())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("not a valid %s: %w", f.Name, err)

@@ -1,6 +1,8 @@
 package format
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -19,6 +21,15 @@ func splitLines(text string, start int) []line {
 		start += len(whole)
 	}
 	return lines
+}
+
+// checkEndings refuses a carriage return that stands alone. Some tools end a line there, and others do not.
+// JSON has no use for lines.
+func checkEndings(text string) error {
+	if strings.Count(text, "\r") == strings.Count(text, "\r\n") || json.Valid([]byte(text)) {
+		return nil
+	}
+	return errors.New("it has a carriage return with no line feed after it")
 }
 
 func (l line) blank() bool { return strings.TrimSpace(l.text) == "" }
