@@ -717,6 +717,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git show` destroyed an open branch](git-show-destroys-an-open-branch.md) | git | fixed |
 | [An old commit was no ancestor of the trunk (partly open)](old-commit-is-no-ancestor.md) | git | open |
 | [Another program fails on a file that has just changed (open)](another-program-fails-on-a-changed-file.md) | git | open |
+| [`git stash` reads untouched files (open)](stash-reads-untouched-files.md) | git | open |
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
 | [A visit to an old commit widened later reads](old-visit-widens-later-reads.md) | git | fixed |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |
