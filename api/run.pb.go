@@ -612,7 +612,7 @@ type Receipt struct {
 	// Set if the run was started again after this worker was lost. The lost attempt counts among the attempts.
 	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	// How many of the attempts were stopped while they waited for a shard that was out of reach,
-	// or ended with a worker that had been told to stop.
+	// outgrew the memory that was free, or ended with a worker that had been told to stop.
 	Interruptions uint32 `protobuf:"varint,160,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
 	// The operator's own typed calls, import, revert, restore or change of policy. Only the operator sees such a run, and no tenant is charged for it.
 	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`

@@ -102,6 +102,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |
 | **Sandboxes** | |
 | [outer-limits](outer-limits.md) | How does a worker follow its container's limits, and share a CPU quota? |
+| [tentative-attempts](tentative-attempts.md) | How does a small run get past large ones that fill the memory? |
 | [sharing-memory](sharing-memory.md) | Whose run ends when a worker is short of memory? |
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? *Mostly superseded by one-thread-init* |
 | [one-thread-init](one-thread-init.md) | Why did a run cost three times as much with thousands of live sandboxes? |

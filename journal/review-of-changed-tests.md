@@ -50,4 +50,4 @@ A verdict of "kept" rests on reading, unless it gives a result.
 
 ## Still to do
 
-Spare a wide `--reserve` until a share is at stake. Then delete the audit's `stoppedByReserve`, and judge again the cases of `TestSharesOutrankReservations` that ask for an early kill.
+A wide `--reserve` has [since been spared](bugs/wide-reserve-is-killed.md), and the audit's exception deleted. The changes to `TestSharesOutrankReservations` need a second reader.

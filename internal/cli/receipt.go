@@ -74,7 +74,7 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 		fmt.Fprintf(out, "  started again after %s was lost\n", Inert(receipt.LostWorker))
 	}
 	if receipt.Interruptions > 0 {
-		fmt.Fprintf(out, "  %s interrupted, by a shard that was out of reach or a worker that was told to stop\n",
+		fmt.Fprintf(out, "  %s interrupted, by a lack of free memory, a shard that was out of reach or a worker that was told to stop\n",
 			Count(receipt.Interruptions, "attempt"))
 	}
 	for _, conflict := range receipt.Conflicts {

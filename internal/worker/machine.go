@@ -51,7 +51,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
 		Branch: c.Mount, Socket: func(connection io.ReadWriteCloser) { server.Serve(connection) },
 		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
-		Limits: c.Limits, ScratchChecked: c.ScratchChecked,
+		Limits: c.Limits, Room: c.Room, ScratchChecked: c.ScratchChecked,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
 	if check, ok := c.Socket.(lifecycle.CheckSocket); ok {
@@ -84,7 +84,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	return lifecycle.Exit{
 		Code: result.ExitCode, CPU: result.CPU,
-		OutOfMemory: result.OutOfMemory, Evicted: result.Evicted, ScratchFull: result.ScratchFull,
+		OutOfMemory: result.OutOfMemory, Evicted: result.Evicted, Outgrown: result.Outgrown, ScratchFull: result.ScratchFull,
 	}, err
 }
 

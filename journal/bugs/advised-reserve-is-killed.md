@@ -7,6 +7,6 @@
 **Cause.** `stoppedTooLong` killed any holder with `--reserve` once two of another tenant's commits had waited for a second, whether or not a share was lacking.
 
 **Fix.** A holder of up to 64 files is spared while that tenant does not lag and the cluster is not contended. Once [overdue](hung-holder-stops-another-tenant.md) it is aborted, not killed, and runs again.
-The other tenant's commits can now wait 10 s or more where they waited one. A wider hold is still killed after a second, even on an idle cluster, as `TestSharesOutrankReservations` asks.
+The other tenant's commits can now wait 10 s or more where they waited one. Wider holds [came later](wide-reserve-is-killed.md).
 
 **Test.** `faults/reservations/advised-reserve-is-killed.sh` and `TestARunThatReservesAFewFilesIsKilledOnlyForAShareThatIsLacking`.

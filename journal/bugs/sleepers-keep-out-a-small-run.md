@@ -1,6 +1,6 @@
 # Sleepers that nearly fill the memory keep out a small run
 
-This is still open.
+This is still open for runs that cannot be repeated.
 
 **Who found it.** It is a known issue of 0.4.
 
@@ -11,6 +11,9 @@ This is still open.
 **What failed.** We let in any run with another command once all the others slept, as is done when they all wait for messages.
 In `TestExtraTurnsDoNotFillTheMemory`, with a command of its own for each run, the runs then passed the point of eviction. That trades a rare wait for lost runs in an ordinary batch.
 
-**What is left to try.** Start the run under a lower memory limit, and interrupt it and put it back in line if it reaches that. It must then be kept from submitting after it has lost a process, and its agent may start twice.
+**Fix.** The run starts [tentatively](../tentative-attempts.md), confined to some of what is free, and goes back in line if it outgrows that.
 
-**Test.** `TestKnownSleepersThatNearlyFillTheMemoryKeepOutASmallRun`, which is expected to fail.
+**Still open.** No attempt can be dropped of an open branch, an `apply` with a check, or a run that reserves or asked for fewer attempts. Confining one would turn a wait into a kill, so those wait as before.
+
+**Tests.** `TestAPollerThatFillsAWorkerKeepsOutOnlyLargeRuns` on real processes, and `TestSleepersThatNearlyFillTheMemoryKeepOutNoSmallRun`.
+`TestKnownSleepersThatNearlyFillTheMemoryKeepOutARunThatCannotBeRepeated` is expected to fail.

@@ -154,9 +154,21 @@ func (t *Tree) holders(claim func(string) Claim) (holders []*holder) {
 	return holders
 }
 
-// evict ends sandboxes until memory will no longer be short once they are gone.
+// evict ends sandboxes until memory will no longer be short once they are gone. Those that are confined go first.
 func evict(holders []*holder, held, free int64) {
 	release := func(h *holder, bytes int64) { h.bytes, held, free = h.bytes-bytes, held-bytes, free+bytes }
+	if held > heldPerFree*free {
+		for _, h := range holders {
+			h.sandboxes = slices.DeleteFunc(h.sandboxes, func(s *Sandbox) bool {
+				confined := s.confined.Load()
+				if confined {
+					release(h, h.tree.version.held(s.path(memory, "")))
+					s.evict()
+				}
+				return confined
+			})
+		}
+	}
 	for len(holders) > 0 && held > heldPerFree*free {
 		h := slices.MaxFunc(holders, func(a, b *holder) int { return cmp.Compare(float64(a.bytes)/a.weight, float64(b.bytes)/b.weight) })
 		if h.sizes == nil {
@@ -177,10 +189,15 @@ func evict(holders []*holder, held, free int64) {
 			return // what it holds is on its way out, and nobody else is to pay for that
 		}
 		largest := slices.MaxFunc(slices.Collect(maps.Keys(h.sizes)), func(a, b *Sandbox) int { return cmp.Compare(h.sizes[a], h.sizes[b]) })
-		largest.evicted.Store(true)
-		largest.kill()
+		largest.evict()
 		release(h, h.sizes[largest])
 		delete(h.sizes, largest)
+	}
+}
+
+func (s *Sandbox) evict() {
+	if !s.evicted.Swap(true) {
+		s.kill()
 	}
 }
 

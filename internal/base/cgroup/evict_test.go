@@ -82,6 +82,17 @@ func TestWhoIsEvicted(t *testing.T) {
 		m.kills("many70 many60")
 		m.kills("many70 many60")
 	})
+	t.Run("a confined sandbox first, however small", func(t *testing.T) {
+		m := newMachine(t)
+		m.start("small", 50)
+		for s := range m.tree.tenants["small"].sandboxes {
+			s.confined.Store(true)
+		}
+		m.start("large", 800)
+		m.kills("")
+		m.start("large", 60)
+		m.kills("small50")
+	})
 	t.Run("by weight", func(t *testing.T) {
 		m := newMachine(t)
 		m.start("heavy", 600)

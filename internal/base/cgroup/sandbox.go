@@ -20,6 +20,7 @@ type Sandbox struct {
 	memoryBytes uint64
 	kill        func()
 	evicted     atomic.Bool
+	confined    atomic.Bool
 	// cpuSinceRead is HoldsMemory's.
 	cpuSinceRead time.Duration
 	// cpuAtSample is sampleRunnable's.

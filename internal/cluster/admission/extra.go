@@ -47,6 +47,7 @@ func (c *Controller) startExtra(q *queue) {
 		fits, last := c.fitsBesideSleepers(q)
 		// A backlog must not use up the last of the memory, or the run that it waits for would find none.
 		if !fits || last && !q.extras.untried {
+			c.startTentative(q, youngest)
 			return
 		}
 		newest = newest || last

@@ -8,7 +8,8 @@ import (
 )
 
 // The sleepers might be polling for something from the next. If it were like them, starting it would evict one.
-func TestKnownSleepersThatNearlyFillTheMemoryKeepOutASmallRun(t *testing.T) {
+// It may not be repeated, so it cannot start tentatively.
+func TestKnownSleepersThatNearlyFillTheMemoryKeepOutARunThatCannotBeRepeated(t *testing.T) {
 	m, sizes := computingModel(), map[string]int64{"agents": workerBytes * 13 / 100}
 	m.SetFreeMemory(workerBytes)
 	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 6, 0)

@@ -115,7 +115,7 @@ func (t *Ticket) Holds(bytes int64, grown bool) {
 
 func (t *Ticket) hold(bytes float64, grown bool) {
 	c, f := t.controller, &t.footprint
-	if !t.hasPlace || t.queue.kind != sandboxes {
+	if !t.hasPlace || t.queue.kind != sandboxes || t.room > 0 {
 		return
 	}
 	t.line.memory.add(*f, -1)
@@ -173,7 +173,7 @@ func (c *Controller) expectedBytes(l *line) float64 {
 // claim returns what a tenant would claim with some more sandboxes.
 func (c *Controller) claim(l *line, more int) float64 {
 	q, each := &l.queues[sandboxes], c.expectedBytes(l)
-	runs := float64(q.placed + more)
+	runs := float64(q.claiming() + more)
 	if runs == 1 && l.memory.grown.count == 0 {
 		each = max(each, l.memory.last)
 	}
@@ -289,11 +289,11 @@ func (c *Controller) keepMemory() {
 // the part between capacity and limit. last reports whether that part is all that is left.
 func (c *Controller) fitsBesideSleepers(q *queue) (fits, last bool) {
 	m, total := &q.line.memory, c.memory.total
-	if q.computing > 0 || m.grown.count < float64(q.placed) {
+	if q.computing > 0 || m.grown.count < float64(q.claiming()) {
 		return false, false
 	}
 	next := max(min(c.expectedBytes(q.line), (memoryLimit-memoryCapacity)*total), m.usual)
-	taken := c.claimedByOthers(q.line) + max(m.all.bytes, m.expected(float64(q.placed), m.usual))
+	taken := c.claimedByOthers(q.line) + max(m.all.bytes, m.expected(float64(q.claiming()), m.usual))
 	return taken+next <= memoryLimit*total, taken > memoryCapacity*total
 }
 

@@ -95,6 +95,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 			agent.AttemptVariable + "=" + strconv.Itoa(int(s.attempt.Load().Attempt)),
 		}),
 	}
+	command.Room = s.room
 	command.AllowedHosts = func() []string { return s.currentTenant().AllowHosts }
 	if !isAgent {
 		var err error
@@ -133,7 +134,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	exit, err := s.machine.Run(ctx, command)
 	s.agentCPU, s.scratchCheck = nil, nil
 	s.tally.cpu.Add(int64(exit.CPU))
-	if exit.OutOfMemory && !exit.Evicted {
+	if exit.OutOfMemory && !exit.Evicted && !exit.Outgrown {
 		_, _ = io.WriteString(command.Stderr, lostProcessNote) // the run's log takes every write
 	}
 	s.Output.flush()
@@ -142,6 +143,8 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		return 0, s.submitted()
 	case s.ctx.Err() != nil:
 		return 0, context.Cause(s.ctx)
+	case exit.Outgrown:
+		return 0, s.outgrown()
 	case exit.Evicted:
 		return 0, errEvicted
 	case exit.OutOfMemory && err == nil && (exit.Code == killedCode || !isAgent):
@@ -157,7 +160,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	return exit.Code, err
 }
 
-// checkScratch fails if the running program may have read zeros in place of a temporary file.
+// checkScratch fails if the running program may have read zeros in place of a temporary file, or has outgrown its room.
 func (s *session) checkScratch() error {
 	if s.scratchCheck == nil {
 		return nil

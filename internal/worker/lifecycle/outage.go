@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -85,23 +87,31 @@ func (s *session) blocked(outage storeclient.Outage) (end func()) {
 	}
 }
 
+// Repeatable reports whether a run's program may be run again though it has not lost, unless it holds reservations.
+func Repeatable(spec *api.RunSpec) bool {
+	return len(spec.GetCommand()) > 0 && !spec.Open && (spec.MaxAttempts == 0 || spec.MaxAttempts >= limits.Attempts)
+}
+
 // interruptible reports whether the session's program may be run again though it has not lost.
 func (s *session) interruptible() bool {
-	repeatable := len(s.spec.Command) > 0 && !s.spec.Open && s.fewerAttempts() == 0
-	return repeatable && !s.attempt.Load().holds()
+	return Repeatable(s.spec) && !s.attempt.Load().holds()
 }
 
 // afterInterruption takes the error that ended a session. If that is an interruption, it begins the next attempt.
 func (r *Run) afterInterruption(err error) error {
 	cause, interrupted := errors.AsType[*interruption](err)
-	if !interrupted {
+	if !interrupted && !errors.Is(err, errOutgrown) {
 		return err
 	}
 	r.Output.flush()
 	if err := r.sendRetry(&pb.Retry{Interrupted: true}); err != nil {
 		return err
 	}
-	fmt.Fprintf(r.Output.stream(true), "branchyard: %v, so the run starts again when it is back\n", cause)
+	if interrupted {
+		fmt.Fprintf(r.Output.stream(true), "branchyard: %v, so the run starts again when it is back\n", cause)
+	} else {
+		fmt.Fprintf(r.Output.stream(true), "branchyard: %v\n", errOutgrown)
+	}
 	r.interruption = cause
 	r.origin = origin{once: r.lastSnapshot()}
 	return errAgain

@@ -68,6 +68,8 @@ type Admission interface {
 	PlaceWanted() bool
 	StepAside() (back func())
 	HasToken()
+	Room() uint64
+	Outgrew()
 }
 
 // Sequencer reaches the leader.
@@ -118,6 +120,8 @@ type Command struct {
 	Stdout, Stderr io.Writer
 	Tenant         *api.Tenant
 	Limits         limits.Sandbox
+	// Room returns some bytes of memory to which the program is confined for now, or zero.
+	Room func() uint64
 	// AllowedHosts returns the tenant's, as they are now.
 	AllowedHosts func() []string
 	// Image names the sandbox's root, or is empty.
@@ -134,6 +138,7 @@ type Command struct {
 	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.
 	Streaming func(catchUp func())
 	// ScratchChecked may be given, likewise, a way to ask whether the disk has lost any of the temporary files.
+	// That returns limits.ErrOutgrown if the program has lost a process to its Room.
 	ScratchChecked func(check func() error)
 }
 
@@ -163,6 +168,7 @@ type Exit struct {
 	Code        int
 	OutOfMemory bool  // one of its processes was killed for memory
 	Evicted     bool  // to leave memory for others
+	Outgrown    bool  // while it was confined to its Room
 	ScratchFull error // why it was ended for its temporary files, if it was
 	CPU         time.Duration
 }

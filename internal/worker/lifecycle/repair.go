@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 const (
@@ -66,7 +67,9 @@ func (s *session) sealWork() error {
 	if err := s.seal(); err != nil {
 		return err
 	}
-	if err := s.checkScratch(); err != nil {
+	if err := s.checkScratch(); errors.Is(err, limits.ErrOutgrown) {
+		return s.outgrown()
+	} else if err != nil {
 		return scratchEnding(err)
 	}
 	// An agent knows which of its writes still matter. A command that stands in for it does not.

@@ -55,6 +55,8 @@ type Command struct {
 	IsImage  bool
 	ImageEnv []string
 	Limits   Limits
+	// Room, if set, returns some bytes of memory to which it is confined, or zero once it no longer is.
+	Room func() uint64
 	// CacheBytes bounds the build cache. Zero means the default.
 	CacheBytes uint64
 	// ColdCache gives it an empty cache of its own, in place of the one that the tenant's agents share.
@@ -82,6 +84,8 @@ type Result struct {
 	OutOfMemory bool
 	// Evicted is true, along with OutOfMemory, if the worker ended it to leave memory for others.
 	Evicted bool
+	// Outgrown is true, along with OutOfMemory, if it was ended since it could not stay in its Room.
+	Outgrown bool
 	// ScratchFull says why the worker ended it for its temporary files, if it did.
 	ScratchFull error
 	// CPU is what its processes used.

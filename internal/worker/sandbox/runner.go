@@ -142,12 +142,21 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
 	}
-	if command.ScratchChecked != nil && s.temporary != nil {
-		command.ScratchChecked(s.temporary.Check)
+	room := s.keepInRoom(ctx, command, cancel)
+	if command.ScratchChecked != nil {
+		command.ScratchChecked(func() error {
+			if err := room.check(); err != nil || s.temporary == nil {
+				return err
+			}
+			return s.temporary.Check()
+		})
 	}
 	unwatch := s.watchTemporary(cancel)
 	result, err := s.runRestarting(ctx, command)
 	unwatch()
+	if room.check() != nil {
+		result, err = Result{ExitCode: killed.ExitCode, OutOfMemory: true, Outgrown: true, CPU: result.CPU}, nil
+	}
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)
 	}
@@ -156,7 +165,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if result.Killed && errors.Is(cause, tempdisk.ErrFull) {
 		result.ScratchFull = cause
 	}
-	go r.release(s, result.CPU, err == nil && !result.OutOfMemory && result.ScratchFull == nil && !command.ColdCache)
+	go r.release(s, result.CPU, err == nil && room == nil && !result.OutOfMemory && result.ScratchFull == nil && !command.ColdCache)
 	if result.Killed && errors.Is(cause, buildcache.ErrFull) {
 		return result, cause
 	}
