@@ -303,8 +303,8 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	}
 }
 
-func TestOnlyARunWithReserveMayBeKilledForStoppingAFewCommits(t *testing.T) {
-	for label, wrong := range map[string]bool{"reserve": false, "squat": true} {
+func TestNoRunMayBeKilledForStoppingAFewCommits(t *testing.T) {
+	for _, label := range []string{"reserve", "squat"} {
 		s := soundStory()
 		s.neighbours(10)
 		holder := s["squat"]
@@ -314,8 +314,8 @@ func TestOnlyARunWithReserveMayBeKilledForStoppingAFewCommits(t *testing.T) {
 				e.Got = holder.Got.Add(time.Millisecond) // The tenant lands nothing for as long as the holder lives.
 			}
 		}
-		if found := check(s.events()).violations["5 fairness"]; (found != nil) != wrong {
-			t.Errorf("%s: %v", label, found)
+		if found := check(s.events()).violations["5 fairness"]; found == nil {
+			t.Errorf("%s: its kill passed", label)
 		}
 	}
 }

@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/bench/fairness"
 )
 
-// fewestHeld is how many of another tenant's commits a holder has to hold back before the manual lets it be killed,
-// unless it used --reserve.
+// fewestHeld is how many of another tenant's commits a holder has to hold back before the manual lets it be killed.
 const fewestHeld = 20
 
 // checkNeighbours judges what the load of that name adds, and fails if the record gave it no occasion to.
@@ -96,7 +94,7 @@ func (c *checker) checkHolders() (count int) {
 				held++
 			}
 		}
-		if r.receipt.Reason == api.ReasonFairness && held < fewestHeld && !c.stoppedByReserve(r, held) {
+		if r.receipt.Reason == api.ReasonFairness && held < fewestHeld {
 			c.fail("5 fairness", "%s: %s (%s) was killed for fairness, with %d commits held back", clock(r.answered), r.id, r.job.Label, held)
 		}
 		if r.job.Label != "reserve" && held > 0 {
@@ -104,26 +102,4 @@ func (c *checker) checkHolders() (count int) {
 		}
 	}
 	return count
-}
-
-// stoppedByReserve reports whether a run with --reserve held back, for a second, several of the other tenant's commits,
-// and either all or a sixth of what that tenant asked for in a window.
-func (c *checker) stoppedByReserve(holder *run, held int) bool {
-	since := holder.answered.Add(slide - time.Second)
-	if holder.job.Label != "reserve" || held < 2 || holder.sent.After(since) {
-		return false
-	}
-	asked, landed := 0, 0
-	for _, other := range c.runs {
-		if other.job.Tenant != heldTenant {
-			continue
-		}
-		if other.sent.Before(holder.answered) && other.answered.After(holder.answered.Add(-fairness.Window)) {
-			asked++
-		}
-		if other.answered.After(since) && other.answered.Before(holder.answered.Add(-slide)) {
-			landed++
-		}
-	}
-	return landed == 0 || 6*held >= asked
 }

@@ -5,6 +5,7 @@ import "github.com/branchyard/branchyard/internal/workspace/pb"
 // Interruptions
 //
 // A worker may stop an attempt that waits for a shard which is out of reach, to give its sandbox to another run.
+// It also stops one that it started tentatively, and has no memory for.
 // The next attempt has a number of its own. That is no abort, and does not use up the run's one restart.
 
 // interruptible reports whether a run's attempt is under way, and was promised no reservation.

@@ -58,7 +58,8 @@ type run struct {
 	length    time.Duration     // of its first attempt, if that lost
 	unstarted bool              // it was accepted only to be ended
 	tolerated bool              // its tenant has counted it as held up by a flood
-	modest    bool              // it asked to reserve a few files, and another tenant has waited for those
+	explicit  bool              // it asked for its reservation, and another tenant has waited for that
+	modest    bool              // that was of a few files
 	finished  bool              // an attempt has run to its end
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
 	lostToOthers, losing bool
