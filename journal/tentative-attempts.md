@@ -13,6 +13,9 @@ Any guess that lets it in also lets in a large run, and the eviction then kills 
 
 A new arrival whose command no running run has is tried after about a second. Any other waits until its tenant has started nothing for 10 s, and that doubles with each failure.
 
+**A mistake.** At first the older guess that [a new run is the sender](bugs/receivers-keep-out-their-sender.md) came first, and started it unconfined. The poller was evicted in one of nine trials, probably by that.
+The guess is now made only for runs that cannot be repeated.
+
 **Costs.** A large run may be started twice. In a batch that happens to a few. Where large runs with different commands keep arriving at a full worker, it can happen to each.
 A small run in the middle of a batch, all with different commands, may be found only after a long time. A sandbox that was confined is not used again.
 

@@ -157,17 +157,8 @@ func (t *Tree) holders(claim func(string) Claim) (holders []*holder) {
 // evict ends sandboxes until memory will no longer be short once they are gone. Those that are confined go first.
 func evict(holders []*holder, held, free int64) {
 	release := func(h *holder, bytes int64) { h.bytes, held, free = h.bytes-bytes, held-bytes, free+bytes }
-	if held > heldPerFree*free {
-		for _, h := range holders {
-			h.sandboxes = slices.DeleteFunc(h.sandboxes, func(s *Sandbox) bool {
-				confined := s.confined.Load()
-				if confined {
-					release(h, h.tree.version.held(s.path(memory, "")))
-					s.evict()
-				}
-				return confined
-			})
-		}
+	if held > heldPerFree*free && evictConfined(holders) {
+		return // the next round measures what that has freed
 	}
 	for len(holders) > 0 && held > heldPerFree*free {
 		h := slices.MaxFunc(holders, func(a, b *holder) int { return cmp.Compare(float64(a.bytes)/a.weight, float64(b.bytes)/b.weight) })
@@ -195,10 +186,22 @@ func evict(holders []*holder, held, free int64) {
 	}
 }
 
-func (s *Sandbox) evict() {
-	if !s.evicted.Swap(true) {
-		s.kill()
+// evictConfined reports whether there was any such sandbox left to evict.
+func evictConfined(holders []*holder) (found bool) {
+	for _, h := range holders {
+		for _, s := range h.sandboxes {
+			if s.confined.Load() && !s.Evicted() {
+				s.evict()
+				found = true
+			}
+		}
 	}
+	return found
+}
+
+func (s *Sandbox) evict() {
+	s.evicted.Store(true)
+	s.kill()
 }
 
 // dropLeftovers has the kernel free what sandboxes that are gone have left charged to a tenant, which no eviction would.

@@ -305,7 +305,10 @@ func (c *Controller) newestMayBeTheSender(q *queue) bool {
 	if !q.extras.untried || c.claimedByOthers(q.line)+m.all.bytes+m.usual > evictionPart*c.memory.total {
 		return false
 	}
-	command := q.newestCommand()
+	command, repeatable := q.newest()
+	if repeatable { // it needs no guess: see tentative.go
+		return false
+	}
 	for e := q.running.Front(); e != nil; e = e.Next() {
 		if t := e.Value.(*Ticket); t.receiving == 0 || t.command == command {
 			return false

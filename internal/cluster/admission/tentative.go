@@ -77,7 +77,7 @@ func (q *queue) likeliestSmall() (best candidate, found bool) {
 		}
 	}
 	for _, t := range q.attempts {
-		if t.repeatable && !t.urgent {
+		if t.repeatable && !t.outgrew && !t.urgent {
 			consider(candidate{attempt: t, arrived: t.arrived, unlike: !placed[t.command]})
 		}
 	}
@@ -121,6 +121,6 @@ func (t *Ticket) Room() uint64 {
 func (t *Ticket) Outgrew() {
 	t.update(func() {
 		s := &t.queue.tentatives
-		t.repeatable, s.failed, s.atFailure = false, s.failed+1, s.atStart
+		t.outgrew, s.failed, s.atFailure = true, s.failed+1, s.atStart
 	})
 }

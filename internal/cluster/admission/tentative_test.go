@@ -74,3 +74,16 @@ func TestATentativeAttemptLetsNoOtherInAndGetsTheMemoryThatComesFree(t *testing.
 		t.Error("it is still confined")
 	}
 }
+
+func TestARunThatMayBeTheSenderIsConfinedToo(t *testing.T) {
+	m := besideSleepers(75, 1)
+	m.queue[0].ticket.Receiving()
+	run := m.next(Offer{Command: 1}, 1, 3*time.Second)
+	if run.Room() == 0 {
+		t.Fatal("it may take all the memory")
+	}
+	run.Outgrew()
+	run.Leave()
+	run.Enter(false, func() { t.Error("it started twice") })
+	m.pass(time.Minute, nil)
+}
