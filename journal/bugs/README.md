@@ -764,3 +764,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A revocation left the token valid](revoke-leaves-the-token-valid.md) | tenants | fixed |
 | [`entry` missed pins in a file with CR endings](entry-misses-pins-with-cr-endings.md) | rules | fixed |
 | [`merge-file --json` garbled Latin-1](merge-file-json-garbles-latin1.md) | clients | fixed |
+| [A restarted `--auto-apply` lost the agent's output](restarted-auto-apply-loses-the-agents-output.md) | runs | fixed |
+| [A restored try could not start (open)](restored-try-cannot-start.md) | operator | open |

@@ -72,6 +72,9 @@ func (s *session) storeExplored() error {
 	for _, name := range s.work.ignored.Names {
 		saved.Move.IgnoredPaths = append(saved.Move.IgnoredPaths, []byte(name))
 	}
+	s.Output.flush()
+	s.Output.save(saved.Move)
+	s.Output.release()
 	saved.Branch, saved.Stale = &pb.SavedBranch{Version: s.effects.Fork}, nil
 	if s.origin.current == "" { // the restart's request has it all
 		saved.Sandbox = nil
@@ -105,6 +108,7 @@ func (s *session) resumeExplored(saved *pb.SavedRun) error {
 		return err
 	}
 	s.origin.current = s.spec.FromSnapshot
+	s.Output.repeat(saved.Move)
 	s.notice("the agent had finished, so its changes are applied")
 	return s.beginApply()
 }

@@ -146,6 +146,13 @@ func (o *Output) deliver(result []byte) {
 	}
 }
 
+// repeat adds what a lost worker had saved, as if its program had run again.
+func (o *Output) repeat(saved *pb.SavedMove) {
+	for _, frame := range slices.Concat(saved.Start.GetFrames(), saved.End.GetFrames()) {
+		_, _ = o.stream(frame.Stderr).Write(frame.Data) // it cannot fail
+	}
+}
+
 func (o *Output) add(stderr bool, p []byte) {
 	if o.closed {
 		return
