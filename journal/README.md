@@ -87,6 +87,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [real-coding-agents](real-coding-agents.md) | What made Claude Code and Codex read the whole tree? |
 | **Shares** | |
 | [a-queue-for-each-resource](a-queue-for-each-resource.md) | What does a worker need to keep shares, finish runs in order, and not run out of memory? |
+| [shares-beside-0.4](shares-beside-0.4.md) | Are fewer windows short than in 0.4, and what else was tried? |
 | [who-falls-short](who-falls-short.md) | Which modelled mixes miss their shares, and what did changing the leader's rules gain? |
 | [sandboxes-by-yield](sandboxes-by-yield.md) | Who may start beyond `--slots`, so that runs which sleep get their shares? |
 | [shares-across-workers](shares-across-workers.md) | How does a tenant with a few runs get its share of many workers? |
