@@ -32,13 +32,15 @@ var (
 // A worker that is only drained has time, so there the branch leaves once no command is running.
 func (w *worker) moveWhenStopping(run *liveRun) (cancel func()) {
 	ctx, end := context.WithCancel(context.Background())
-	leave := sync.OnceFunc(func() { w.moveAway(ctx, run) })
-	unregister := context.AfterFunc(w.serving, leave)
-	unregisterDrain := context.AfterFunc(w.link.Drained(), func() {
-		if run.open.AwaitIdle(ctx) {
-			leave()
+	leave := sync.OnceFunc(func() {
+		unhurried, release := w.whileServing(ctx)
+		defer release()
+		if !w.moveAway(ctx, unhurried, run) {
+			w.moveAway(ctx, ctx, run)
 		}
 	})
+	unregister := context.AfterFunc(w.serving, leave)
+	unregisterDrain := context.AfterFunc(w.link.Drained(), leave)
 	return func() {
 		unregister()
 		unregisterDrain()
@@ -46,17 +48,28 @@ func (w *worker) moveWhenStopping(run *liveRun) (cancel func()) {
 	}
 }
 
-// moveAway asks the gateways in turn, since each may reach other workers.
-func (w *worker) moveAway(ctx context.Context, run *liveRun) {
+// whileServing returns a context that also ends when the worker is told to stop.
+func (w *worker) whileServing(ctx context.Context) (_ context.Context, release func()) {
+	serving, cancel := context.WithCancel(w.serving)
+	unregister := context.AfterFunc(ctx, cancel)
+	return serving, func() {
+		unregister()
+		cancel()
+	}
+}
+
+// moveAway asks the gateways in turn, since each may reach other workers. It begins no try once trying has ended.
+func (w *worker) moveAway(ctx, trying context.Context, run *liveRun) (gone bool) {
 	var logged string
 	var firstBegun time.Time
-	for try := 0; ctx.Err() == nil; try++ {
+	for try := 0; trying.Err() == nil; try++ {
+		run.open.AwaitIdle(w.serving)
 		begun, err := false, rpc.ErrUnreachable
 		if gateways := w.link.Gateways(); len(gateways) > 0 {
 			begun, err = w.offer(ctx, gateways[try%len(gateways)], run)
 		}
 		if err == nil || ctx.Err() != nil {
-			return
+			return true
 		}
 		if err.Error() != logged {
 			logged = err.Error()
@@ -68,8 +81,9 @@ func (w *worker) moveAway(ctx context.Context, run *liveRun) {
 		} else if begun {
 			wait = min(max(wait, time.Since(firstBegun)/8), longestMovePeriod)
 		}
-		sleep.For(ctx, wait)
+		sleep.For(trying, wait)
 	}
+	return false
 }
 
 // An offer is one try at moving a branch. The branch goes on undisturbed until a worker that has room asks for it.
@@ -107,12 +121,18 @@ func (w *worker) offer(ctx context.Context, gateway *rpc.Client, run *liveRun) (
 		return false, context.Cause(ctx)
 	case <-o.asked:
 	}
-	return true, run.open.Move(func(request *pb.Execute, parcel *lifecycle.Parcel) error {
+	send := func(request *pb.Execute, parcel *lifecycle.Parcel) error {
 		o.request, o.parcel = request, parcel
 		close(o.ready)
 		<-ctx.Done()
 		return context.Cause(ctx)
-	})
+	}
+	if w.serving.Err() != nil {
+		return true, run.open.Move(send)
+	}
+	unhurried, release := w.whileServing(ctx)
+	defer release()
+	return true, run.open.MoveWhenIdle(unhurried, send)
 }
 
 func moveError(answer *pb.Executed, err error) error {

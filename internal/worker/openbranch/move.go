@@ -19,6 +19,8 @@ const commitGrace = time.Second
 
 var errMoved = errors.New("the branch moved to another worker before the command ended, and its processes were lost")
 
+var errBusy = errors.New("a command is running in it")
+
 const emptiedNotice = "the branch's processes were killed for a move to another worker, which then failed. Its files are kept."
 
 // A move is a request to leave this worker.
@@ -33,6 +35,21 @@ type move struct {
 func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	return b.askToLeave(send)
+}
+
+// MoveWhenIdle is a Move that cuts no command short. It fails if ctx ends while one is running.
+func (b *Branch) MoveWhenIdle(ctx context.Context, send func(*pb.Execute, *lifecycle.Parcel) error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.await(ctx, b.isIdle) && !b.ended {
+		return errBusy
+	}
+	return b.askToLeave(send)
+}
+
+// askToLeave keeps new commands from starting until the move has been tried.
+func (b *Branch) askToLeave(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 	asked := &move{send: send}
 	b.move = asked
 	b.notify()
@@ -47,18 +64,20 @@ func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
 	return asked.err
 }
 
-// AwaitIdle waits until no command is running. It reports false if the branch or ctx ends first.
-func (b *Branch) AwaitIdle(ctx context.Context) bool {
+// AwaitIdle waits until no command is running, or the branch or ctx ends.
+func (b *Branch) AwaitIdle(ctx context.Context) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.await(ctx, func() bool {
-		for _, c := range b.commands {
-			if c.process != nil {
-				return false
-			}
+	b.await(ctx, b.isIdle)
+}
+
+func (b *Branch) isIdle() bool {
+	for _, c := range b.commands {
+		if c.process != nil {
+			return false
 		}
-		return true
-	})
+	}
+	return true
 }
 
 // leave makes the move that was asked for, and reports whether the run has gone.
