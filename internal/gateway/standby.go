@@ -38,6 +38,9 @@ var errNoRoomForCopy = errors.New("the gateway has no more memory for copies of 
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
 	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
+		if _, known := g.standingBy.Load(standByKey{request.Spec.GetId(), request.Digest}); known {
+			return &pb.Executed{}, stop.Err()
+		}
 		size := int64(request.SizeVT())
 		if !processPools()[forCopies].TryTake(request.Owner(), size) {
 			return nil, errNoRoomForCopy
