@@ -23,7 +23,9 @@ func (m *model) checkSearches(ctx context.Context, run string, commit *pb.Commit
 		result, _, err := search.Run(ctx, source, compiled, spec, commit.Version-1)
 		if err != nil {
 			return err
-		} else if !bytes.Equal(result.Spec.Sum, spec.Sum) || result.Spec.GetVersions() != spec.GetVersions() {
+		}
+		totaled := spec.GetVersions() != 0 // a worker of release 0.4 passes on a snapshot's zero
+		if !bytes.Equal(result.Spec.Sum, spec.Sum) || totaled && result.Spec.GetVersions() != spec.GetVersions() {
 			return differs(commit.Version, "run %q was given a result of %q that had changed when it committed", run, compiled.Name())
 		}
 	}

@@ -194,7 +194,9 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 
 func (b *Branch) saveSearch(s *recordedSearch) *pb.SavedSearch {
 	saved := &pb.SavedSearch{Spec: s.Spec.CloneVT()}
-	saved.Spec.Sum = nil
+	if saved.Spec.Sum = nil; saved.Spec.Versions != nil {
+		saved.Spec.Versions = new(uint64)
+	}
 	for p, kept := range s.own {
 		saved.Own = append(saved.Own, &pb.SavedSearch_OwnPath{Path: p.path, Kind: string(p.kind), Kept: kept})
 	}
