@@ -30,6 +30,9 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `TestARunLandsOrKeepsAllOfItsWork` | **Tightened.** Judging by the last branch alone fails 8 of 4,000 stories. In the three that were read, the run rightly kept an earlier branch. But the oracle added up what all branches had waived. Now one branch must explain every receipt |
 | `clients/unheard-conflict-commits` | **Kept.** `--foreground` only makes the set-up signal once. It still needs exit 5, and its assertions are the same |
 | `TestAFullCacheIsTrimmedForLaterCommandsOnly` | Its wait is **bounded** |
+| `rollout/apply-fails-on-an-old-worker`, `rollout/old-gateway-shows-half-of-kept-changes`, `bridge/folder-import-overwrites-the-winner`, `operator/lost-queue-shard-stops-every-run` | **As strict.** Each gained a case, and its earlier ones have the same steps and limits |
+| The ledger's `queue` helper, `TestWhereAllWaitAlikeNoneFloods` and the load model | **As strict.** They no longer set `WaitingUs`, which neither this leader nor 0.4's reads |
+| `searchtest.Versions` | **As strict.** It compiles a scan as stores do, and now passes on each file's version |
 
 ## Tests of 0.4 whose names are gone
 

@@ -691,6 +691,11 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`node remove` waited for an idle open branch](remove-waits-for-an-idle-branch.md) | moves | fixed |
 | [Open pagers stopped their tenant's large reads](stalled-readers-stop-large-reads.md) | memory | fixed |
 | [Second copies passed a gateway's memory bound](second-copies-pass-the-memory-bound.md) | memory | fixed |
+| [`verify` failed for good after an old worker's commit](old-worker-commits-a-stale-total.md) | upgrade | fixed |
+| [`node remove` killed a command in an open branch](remove-cuts-a-later-command-short.md) | moves | fixed |
+| [A gateway could not be removed though another had its requests](remove-waits-for-copies-that-were-made.md) | memory | fixed |
+| [A gateway that stops drops requests that no other has room for](stopped-gateway-drops-uncopied-requests.md) | memory | open |
+| [A joined worker with a revoked token knows only its first sequencers](joined-worker-knows-only-old-sequencers.md) | keys | open |
 | [A lost shard let a queued id start early](lost-shard-lets-a-queued-id-start.md) | queue | fixed |
 | [An old program's import replaced a later commit](old-import-replaces-the-winner.md) | upgrade | fixed |
 | [A check failed for stopping its own git](check-fails-for-stopping-git.md) | checks | fixed |
