@@ -97,6 +97,12 @@ func (s *server) checkRoom(bytes int, n need) error {
 	return nil
 }
 
+// filledBy reports whether the disk would not be low without so many bytes.
+func (s *server) filledBy(bytes uint64) bool {
+	usage, err := s.disk.GetDiskUsage(s.node.Dir)
+	return err == nil && usage.AvailBytes+bytes >= disk.Margin(usage)
+}
+
 // ifRoom returns write, made to fail unless there is room for the pieces.
 func (s *server) ifRoom(n need, write func([]*pb.Piece) error) func([]*pb.Piece) error {
 	return func(pieces []*pb.Piece) error {

@@ -87,6 +87,14 @@ func (s *stager) handle() {
 
 func (s *stager) add(request *stageRequest, reply func(*pb.StageReply, error)) {
 	call := stageCall{pieces: request.Pieces, arrived: time.Now(), buffer: request.buffer, answer: reply}
+	if earlier := request.EarlierBytes; earlier > 0 {
+		call.answer = func(staged *pb.StageReply, err error) {
+			if errors.Is(err, errDiskFull) && s.server.filledBy(earlier) {
+				err = storeapi.ErrOverfills
+			}
+			reply(staged, err)
+		}
+	}
 	for _, piece := range request.Pieces {
 		const overhead = 256
 		call.size += overhead + len(piece.Data)

@@ -31,16 +31,17 @@ func Measure(fs vfs.FS, dir string) (Level, uint64, error) {
 		return Fine, 0, err
 	case usage.AvailBytes < Spare(usage):
 		return Full, usage.AvailBytes, nil
-	case usage.AvailBytes < margin(usage):
+	case usage.AvailBytes < Margin(usage):
 		return Low, usage.AvailBytes, nil
 	}
 	return Fine, usage.AvailBytes, nil
 }
 
-func margin(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/10, 2<<30) }
+// Margin returns how many bytes are free when a disk becomes Low.
+func Margin(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/10, 2<<30) }
 
 // Spare returns how many bytes are free when a disk becomes Full.
-func Spare(usage vfs.DiskUsage) uint64 { return margin(usage) / 8 }
+func Spare(usage vfs.DiskUsage) uint64 { return Margin(usage) / 8 }
 
 // TakesFiles says why no file can be made in dir, though its disk may have bytes to spare.
 func TakesFiles(dir string) error {

@@ -55,6 +55,9 @@ var (
 	ErrSuperseded = errors.New("a name has changed since that version")
 )
 
+// ErrOverfills refuses pieces for a disk that would have room, but for the request's earlier bytes.
+var ErrOverfills = errors.New("they do not fit on the store's disk")
+
 // Final returns the error that a failed call ends with if asking another replica is pointless, or else nil.
 func Final(err error) error {
 	var remote rpc.RemoteError

@@ -11,7 +11,9 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/failover"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -22,6 +24,8 @@ const (
 	stageRetry = 50 * time.Millisecond
 	// maxStagePause bounds the pause before a store that takes nothing, as when its disk is full, is asked again.
 	maxStagePause = 32 * stageRetry
+	// overfillPatience gives full stores two passes of collection, and the leader time to start moving their shards.
+	overfillPatience = 40 * time.Second
 )
 
 var errMoved = errors.New("the shards moved")
@@ -39,6 +43,7 @@ type Upload struct {
 
 // Stage sends bodies to every replica of their shards, and returns once a majority of each has synced them,
 // with one proof for each shard. Staging the same uploads again is safe.
+// It waits for room, unless these bodies are what took it: until they are given up, nothing else can commit.
 func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
 	for len(uploads) > 0 {
 		r, err := c.placed(ctx)
@@ -72,6 +77,7 @@ type staging struct {
 type cursor struct {
 	upload int
 	piece  uint32
+	bytes  uint64 // before it
 }
 
 // A parcel is the request that covers some uploads from one cursor up to another.
@@ -91,10 +97,11 @@ type transfer struct {
 	incarnation uint64
 	failure     error // set until the transfer goes on
 	// again has the starts of the parcels that failed. Sending only those lets a crowded store make progress.
-	again     []cursor
-	restarted bool
-	backoff   failover.Backoff
-	retryAt   time.Time // zero until a tick has seen the failure
+	again        []cursor
+	restarted    bool
+	overfilledAt time.Time // when the store began to answer ErrOverfills, or zero
+	backoff      failover.Backoff
+	retryAt      time.Time // zero until a tick has seen the failure
 }
 
 type stageAnswer struct {
@@ -174,6 +181,11 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			if t.inFlight--; a.err == nil && t.incarnation != 0 && t.incarnation != a.incarnation {
 				a.err, t.restarted = errors.New("it restarted"), true
 			}
+			if !errors.Is(a.err, rpc.RemoteError(storeapi.ErrOverfills.Error())) {
+				t.overfilledAt = time.Time{}
+			} else if t.overfilledAt.IsZero() {
+				t.overfilledAt = runtime.Now()
+			}
 			if t.incarnation = cmp.Or(a.incarnation, t.incarnation); a.err != nil {
 				t.again = append(t.again, a.from)
 				if final := storeapi.Final(a.err); final != nil {
@@ -207,6 +219,8 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			tick.Reset(stageRetry)
 			if s.moved() {
 				return nil, errMoved
+			} else if slices.ContainsFunc(s.shards, s.overfills) {
+				return nil, fmt.Errorf("%w: storing the files: %w", limits.ErrExceeded, storeapi.ErrOverfills)
 			}
 			for i := range s.transfers {
 				s.transfers[i].tick(runtime.Now(), runtime.Uint64())
@@ -216,6 +230,17 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			return nil, gaveUp(ctx, last)
 		}
 	}
+}
+
+// overfills reports whether the uploads have long filled so many of a shard's replicas that the rest are no majority.
+func (s *staging) overfills(shard int) bool {
+	g, rest := s.routes.groups[shard], 0
+	for _, replica := range g.stores[:g.replicas] {
+		if at := s.transferTo(replica).overfilledAt; at.IsZero() || s.client.runtime.Since(at) < overfillPatience {
+			rest++
+		}
+	}
+	return rest < min(g.quorum, g.replicas)
 }
 
 func (s *staging) moved() bool {
@@ -264,11 +289,12 @@ func (s *staging) parcelOf(uploads []*Upload, from cursor) (parcel, error) {
 			return parcel{}, err
 		}
 		pieces, size = append(pieces, piece), size+64+len(piece.Data)
+		next.bytes += uint64(len(piece.Data))
 		if next.piece++; next.piece == storeapi.Pieces(upload.Body.Size) {
-			next = cursor{upload: next.upload + 1}
+			next = cursor{upload: next.upload + 1, bytes: next.bytes}
 		}
 	}
-	return parcel{uploads, from, next, &pb.StageRequest{Tenant: s.tenant, Pieces: pieces}}, nil
+	return parcel{uploads, from, next, &pb.StageRequest{Tenant: s.tenant, Pieces: pieces, EarlierBytes: from.bytes}}, nil
 }
 
 func (u *Upload) piece(number uint32) (*pb.Piece, error) {

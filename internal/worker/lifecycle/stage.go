@@ -3,8 +3,10 @@ package lifecycle
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -16,6 +18,8 @@ type staging struct {
 	proofs  []*pb.StageProof
 	// The proofs are trusted only while no shard can have moved, since a store deletes a shard that leaves it.
 	epoch uint64
+	// overfilled is set once the run has filled the stores. Only its end frees them, so it must wait for no more room.
+	overfilled error
 }
 
 // adopt reports whether uploads are the bodies that are staged, and if so gives them those bodies' names.
@@ -36,16 +40,21 @@ func (s *staging) adopt(uploads []storeclient.Upload, epoch uint64) bool {
 func (r *Run) stage(ctx context.Context, uploads []storeclient.Upload) ([]*pb.StageProof, error) {
 	if len(uploads) == 0 {
 		return nil, nil
+	} else if r.staged.overfilled != nil {
+		return nil, r.staged.overfilled
 	}
 	epoch := world{Run: r}.Settings().Epoch
 	if r.staged.adopt(uploads, epoch) {
 		return r.staged.proofs, nil
 	}
 	proofs, err := r.host.Stores.Stage(ctx, r.spec.Tenant, uploads)
+	if errors.Is(err, storeapi.ErrOverfills) {
+		r.staged.overfilled = err
+	}
 	if err != nil {
 		return nil, err
 	}
-	r.staged = staging{make([]storeclient.Upload, len(uploads)), proofs, epoch}
+	r.staged = staging{uploads: make([]storeclient.Upload, len(uploads)), proofs: proofs, epoch: epoch}
 	for i, upload := range uploads {
 		r.staged.uploads[i] = storeclient.Upload{Shard: upload.Shard, Body: upload.Body}
 	}

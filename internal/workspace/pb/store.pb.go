@@ -2344,9 +2344,11 @@ func (x *Piece) GetData() []byte {
 
 // StageRequest is answered once its pieces are synced.
 type StageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Pieces        []*Piece               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Pieces []*Piece               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// About how many bytes came before these, and are of no use without them.
+	EarlierBytes  uint64 `protobuf:"varint,3,opt,name=earlier_bytes,json=earlierBytes,proto3" json:"earlier_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2393,6 +2395,13 @@ func (x *StageRequest) GetPieces() []*Piece {
 		return x.Pieces
 	}
 	return nil
+}
+
+func (x *StageRequest) GetEarlierBytes() uint64 {
+	if x != nil {
+		return x.EarlierBytes
+	}
+	return 0
 }
 
 type StageReply struct {
@@ -3379,10 +3388,11 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aordinal\x18\x03 \x01(\rR\aordinal\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\rR\x06number\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"Y\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"~\n" +
 	"\fStageRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
-	"\x06pieces\x18\x02 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\".\n" +
+	"\x06pieces\x18\x02 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\x12#\n" +
+	"\rearlier_bytes\x18\x03 \x01(\x04R\fearlierBytes\".\n" +
 	"\n" +
 	"StageReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\";\n" +

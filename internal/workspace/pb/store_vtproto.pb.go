@@ -775,6 +775,7 @@ func (m *StageRequest) CloneVT() *StageRequest {
 	}
 	r := new(StageRequest)
 	r.Tenant = m.Tenant
+	r.EarlierBytes = m.EarlierBytes
 	if rhs := m.Pieces; rhs != nil {
 		tmpContainer := make([]*Piece, len(rhs))
 		for k, v := range rhs {
@@ -2115,6 +2116,9 @@ func (this *StageRequest) EqualVT(that *StageRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.EarlierBytes != that.EarlierBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4475,6 +4479,11 @@ func (m *StageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Pieces) > 0 {
 		for iNdEx := len(m.Pieces) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Pieces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5948,6 +5957,9 @@ func (m *StageRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.EarlierBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11384,6 +11396,25 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBytes", wireType)
+			}
+			m.EarlierBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18242,6 +18273,25 @@ func (m *StageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBytes", wireType)
+			}
+			m.EarlierBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

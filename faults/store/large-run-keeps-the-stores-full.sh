@@ -1,0 +1,17 @@
+#!/bin/bash
+# One run writes more than the stores have room for. It stages for as long as it lives, which its time limit does not bound.
+# Until then its bodies keep the disks full, and every tenant's runs are refused with `disk`.
+# Breaks: O10, and that only a tenant over its quota or share is refused.
+# Cause: cluster/storeclient/stage.go waited for room that only the run's own end could make.
+# CONTROL=1 writes what fits. Needs root, to mount a tmpfs.
+. "$(dirname "$0")/../lib.sh"
+. "$(cd "$OLDPWD" && dirname "$(realpath "$0")")/../health/hosts.sh"
+trap 'stop_all; umount -l "$T"/data/store-1; clean' EXIT
+mkdir -p data/store-1; must mount -t tmpfs -o size=100m,mode=700 none data/store-1
+found --shards 12 --sequencers 10.9.0.1:7100 --stores 10.9.0.1:7200 --gateways 10.9.0.1:7300 --workers 10.9.0.1:7400
+files=150; [ -z "${CONTROL:-}" ] || files=20
+must by run --id big --detach -- sh -c "seq 100000; for i in \$(seq $files); do head -c 1M /dev/urandom > f\$i; done"
+timeout 120 "$BY" receipt big --wait
+[ $? != 124 ] || { by run --no-queue -- true; fail "the run has not ended after two minutes"; }
+eventually 90 timeout 20 "$BY" run --no-queue -- sh -c 'seq 100000 > notes' 2>refusals || fail "the run has ended, and still: $(tail -1 refusals)"
+echo ok
