@@ -37,3 +37,11 @@ An open branch does not move off a stopping worker during a check, but loses not
 `revert --all-of` can conflict on a marker after a chain of reverts. By reading, that is right: another tenant has undone the same commit again, and undoing it twice would subtract twice.
 
 150 Python threads that each read a file of 15 MB took 7.8 GB, while each gateway stayed under 0.5 GB. With two copies fewer they took 4.9 to over 7 GB. A lock around the decoding did not help.
+## Leads about the stores
+
+| lead | result |
+| --- | --- |
+| `verify` hangs on a stalled store | Not for a paused one: it named the store and ended in 2.5 s. A hung disk was not tried |
+| a failing copy stops all collection on its sources | By reading, only that shard's, and not on a low disk |
+| a leaver that rejoins and is given up drops its shard early | True by reading, and not shown or changed. A loss also needs a dead replica, and two that have not fetched a body in 30 s |
+| one low store keeps its shards while a majority has room; a piece with no sound copy fails its shard's copy | Both true by reading, and not changed |

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -41,11 +43,14 @@ var errDiskFull = errors.New("the store's disk is full")
 type space struct {
 	level      atomic.Int32 // a disk.Level
 	free       atomic.Int64 // bytes
+	margin     atomic.Int64 // see disk.Margin
 	overdrawn  atomic.Int64 // bytes applied since the disk was last seen to have room
 	unmeasured atomic.Int64 // bytes written since it was last asked
 	unsynced   atomic.Int64 // bytes of rows that may not be on it yet
 	haltedAt   atomic.Int64 // when a stretch of the log last did not fit, in Unix nanoseconds
 	bodies     sync.Mutex   // held from finding room for pieces until they are written
+
+	use atomic.Pointer[replica.Use] // as the last scrub found it, or nil
 }
 
 // room returns the disk's level. At disk.Low the leader refuses new runs. At disk.Full the store stops
@@ -95,6 +100,15 @@ func (s *server) checkRoom(bytes int, n need) error {
 	}
 	s.unmeasured.Store(0)
 	return nil
+}
+
+// describeRoom tells the leader which shards would fit here, and how large those are that are here.
+func (s *server) describeRoom(heartbeat *pb.Heartbeat) {
+	use := cmp.Or(s.use.Load(), &replica.Use{})
+	heartbeat.RoomBytes = new(uint64(max(0, s.free.Load()+int64(use.Garbage)-s.margin.Load())))
+	for _, shard := range heartbeat.Shards {
+		shard.Bytes = use.Shards[shard.Shard]
+	}
 }
 
 // filledBy reports whether the disk would not be low without so many bytes.

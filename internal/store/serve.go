@@ -105,6 +105,7 @@ func Serve(stop context.Context, n *node.Node) error {
 func (s *server) run(parent context.Context) error {
 	s.measureDisk()
 	usage, _ := s.disk.GetDiskUsage(s.node.Dir) // measureDisk has complained
+	s.margin.Store(int64(disk.Margin(usage)))
 	options := replica.Options{
 		Shards: s.node.Settings.Shards, NameBytes: cgroup.MemoryLimit() / namesPart, Seed: rand.Uint64(), Incarnation: s.incarnation, Log: s.node.Log,
 		SpareBytes: int64(disk.Spare(usage)),
@@ -223,6 +224,7 @@ func (s *server) report(heartbeat *pb.Heartbeat) {
 	}
 	s.life.RUnlock()
 	s.describeProgress(heartbeat.Shards)
+	s.describeRoom(heartbeat)
 	heartbeat.Ready, heartbeat.DiskLow = ready && !mending, s.room() != disk.Fine
 	switch t := s.trouble.Load(); {
 	case s.disk.Waiting(): // it may lack inodes or quota, which no count of free bytes shows

@@ -145,7 +145,9 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 		scrub := r.NewScrub(check)
 		scrub.Room = func() (int64, bool) { return s.free.Load(), s.room() != disk.Fine }
 		failed := s.complain("scrubbing", s.pace(ctx, r, unwatched, scrub.Step))
-		s.compact(ctx, r)
+		if s.compact(ctx, r); !failed {
+			s.use.Store(scrub.Use())
+		}
 		if more = !failed && scrub.More(); failed {
 			sleep.For(ctx, tidyInterval)
 		} else if check {

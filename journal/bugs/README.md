@@ -771,3 +771,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`merge-file --json` garbled Latin-1](merge-file-json-garbles-latin1.md) | clients | fixed |
 | [A restarted `--auto-apply` lost the agent's output](restarted-auto-apply-loses-the-agents-output.md) | runs | fixed |
 | [A restored try could not start (open)](restored-try-cannot-start.md) | operator | open |
+| [A backlog builds after a lost zone](backlog-after-a-lost-zone.md) | load | open |
+| [A large run kept the stores full](large-run-keeps-the-stores-full.md) | store | fixed |
+| [A small store copied shards for ever](small-store-copies-for-ever.md) | store | fixed |

@@ -34,6 +34,12 @@ func (nm *nodeManager) stores() (stores []placement.Store) {
 			Draining: node.Draining, DiskLow: nm.isLow(node.Name), Excluded: node.Excluded, Suspect: verdict.Suspect,
 			Stuck: stuck[node.Name],
 		}
+		if beat := nm.members[node.Name].heartbeat; beat != nil && beat.RoomBytes != nil {
+			store.Space = &placement.Space{Room: *beat.RoomBytes, Shards: map[int]uint64{}}
+			for _, shard := range beat.Shards {
+				store.Space.Shards[int(shard.GetShard())] = shard.GetBytes()
+			}
+		}
 		switch {
 		case verdict.Failed:
 			store.Health = placement.Failed

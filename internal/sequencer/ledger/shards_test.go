@@ -175,3 +175,27 @@ func TestAStoreThatIsTooFullToFollowStartsAfresh(t *testing.T) {
 	c.follow(time.Minute)
 	same(t, c.layout(), "map[s1:12 s2:12 s3:12] 0")
 }
+
+func TestASmallStoreGetsTheShardsThatFit(t *testing.T) {
+	const shardBytes, disk = 100, 250
+	c := withStores(t, 3)
+	for second := range 120 {
+		if second == 5 {
+			c.boot("s4", roleStore, 14)
+		}
+		config := c.follower.Config()
+		for _, beat := range c.beats[1:] {
+			beat.Shards, beat.ShardsEpoch, beat.RoomBytes = nil, config.Epoch, new(uint64(100*disk))
+			for i, shard := range config.Shards {
+				if slices.Contains(slices.Concat(shard.Replicas, shard.Joining), beat.Node.Name) {
+					beat.Shards = append(beat.Shards, &pb.ShardProgress{Shard: uint32(i), DurableIndex: c.index, Bytes: shardBytes})
+				}
+			}
+			if room := disk - shardBytes*len(beat.Shards); beat.Node.Name == "s4" {
+				beat.RoomBytes, beat.DiskLow = new(uint64(max(0, room))), room < 0
+			}
+		}
+		c.pass(time.Second)
+	}
+	same(t, c.layout(), "map[s1:11 s2:11 s3:12 s4:2] 0")
+}

@@ -63,7 +63,7 @@ func (p planner) settle(groups []group) {
 	for moved := true; moved; {
 		moved = false
 		for i, g := range groups {
-			if m, found := p.bestMove(g); found {
+			if m, found := p.bestMove(g, 0); found {
 				m.book()
 				groups[i], moved = g.with(m), true
 			}

@@ -92,11 +92,12 @@ func (p planner) hasSource(shard *pb.Shard) bool {
 
 func (p planner) continueJoin(number int, shard *pb.Shard, g group, behind func(string) bool) *pb.Shard {
 	joiner := p.named[shard.Joining[0]]
-	m, wanted := p.stillWanted(g, joiner)
+	m, wanted := p.stillWanted(g, g.bytes(number), joiner)
 	if !wanted {
 		return &pb.Shard{Replicas: shard.Replicas, Leaving: shard.Leaving}
 	}
 	m.book()
+	joiner.coming += g.bytes(number)
 	if joiner.Health != Healthy || behind(joiner.Name) {
 		// A copy that is stuck, or has no source, holds up no other. It is kept, since the joiner may have all of it already.
 		joiner.joins += count(p.hasSource(shard) && !joiner.Stuck.has(number))
@@ -110,7 +111,7 @@ func (p planner) continueJoin(number int, shard *pb.Shard, g group, behind func(
 }
 
 // stillWanted returns the move that a joiner would make now, unless that does harm or keeps a repair waiting.
-func (p planner) stillWanted(g group, joiner *store) (move, bool) {
+func (p planner) stillWanted(g group, bytes uint64, joiner *store) (move, bool) {
 	before := g.risk()
 	m, found := g.admit(joiner, before)
 	if !found || !joiner.takesShards() || m.after.compare(before) > 0 {
@@ -119,12 +120,12 @@ func (p planner) stillWanted(g group, joiner *store) (move, bool) {
 	if before.missing == 0 || m.after.repairs(before) {
 		return m, true
 	}
-	other, found := p.bestMove(g)
+	other, found := p.bestMove(g, bytes)
 	return m, !found || !other.after.repairs(before)
 }
 
 func (p planner) startMove(number int, shard *pb.Shard, g group) *pb.Shard {
-	m, found := p.bestMove(g)
+	m, found := p.bestMove(g, g.bytes(number))
 	if !found {
 		return relieveFull(number, shard, g)
 	} else if !m.in.canStartCopy() {
@@ -136,6 +137,7 @@ func (p planner) startMove(number int, shard *pb.Shard, g group) *pb.Shard {
 	}
 	m.book()
 	m.in.joins++
+	m.in.coming += g.bytes(number)
 	leaving := slices.DeleteFunc(slices.Clone(shard.Leaving), func(name string) bool { return name == m.in.Name })
 	return &pb.Shard{Replicas: shard.Replicas, Joining: []string{m.in.Name}, Leaving: leaving}
 }
@@ -160,7 +162,7 @@ func (s *store) canStartCopy() bool { return s.Health == Healthy && s.joins < jo
 
 // bestMove returns the move that lowers a group's risk most, or else evens the load most. Its store may be absent or
 // busy, and is then worth waiting for. A move that lowers the risk waits only if no other store would lower it as far.
-func (p planner) bestMove(g group) (best move, found bool) {
+func (p planner) bestMove(g group, bytes uint64) (best move, found bool) {
 	before, heaviest := g.risk(), 0
 	for _, s := range g {
 		heaviest = max(heaviest, s.load)
@@ -170,7 +172,7 @@ func (p planner) bestMove(g group) (best move, found bool) {
 	}
 	for _, in := range p.stores {
 		mayEven := in.Health == Healthy && in.load+1 < heaviest
-		if before == (risk{}) && !mayEven || !in.takesShards() || slices.Contains(g, in) {
+		if before == (risk{}) && !mayEven || !in.takesShards() || !in.fits(bytes) || slices.Contains(g, in) {
 			continue
 		}
 		m, possible := g.admit(in, before)
@@ -199,7 +201,7 @@ func Stranded(shards []*pb.Shard, stores []Store, name string) (shard int, found
 
 func (p planner) canDrain(g group) bool {
 	for len(g) < Replicas { // until then, no replica makes way for a store that joins
-		m, found := p.bestMove(g)
+		m, found := p.bestMove(g, 0)
 		if !found {
 			return false
 		}

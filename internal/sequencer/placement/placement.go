@@ -41,6 +41,14 @@ type Store struct {
 	Excluded, Suspect bool
 	// Stuck has the shards on which it has work left, and makes no progress.
 	Stuck *ShardSet
+	// Space is nil if it is unknown, and any shard may then fit.
+	Space *Space
+}
+
+// Space says in bytes how much more a store can hold, and how large its shards are.
+type Space struct {
+	Room   uint64
+	Shards map[int]uint64
 }
 
 // A ShardSet has shards' numbers. A nil one is empty.
@@ -51,8 +59,9 @@ func (s *ShardSet) has(shard int) bool { return s != nil && (*s)[shard] }
 type store struct {
 	Store
 	machine, zone int
-	load          int // its shards, once the moves under way are made
-	joins         int // the shards that it is copying
+	load          int    // its shards, once the moves under way are made
+	joins         int    // the shards that it is copying
+	coming        uint64 // their bytes, of which some may be on its disk already
 }
 
 // A group is the replicas of one shard.
@@ -74,6 +83,18 @@ func number(numbers map[string]int, name string, unused int) int {
 	}
 	return numbers[name]
 }
+
+// bytes returns the least that any replica knows a shard to take, since the others may have more garbage.
+func (g group) bytes(shard int) (least uint64) {
+	for _, s := range g {
+		if s.Space != nil && s.Space.Shards[shard] > 0 {
+			least = min(cmp.Or(least, s.Space.Shards[shard]), s.Space.Shards[shard])
+		}
+	}
+	return least
+}
+
+func (s *store) fits(bytes uint64) bool { return s.Space == nil || s.coming+bytes <= s.Space.Room }
 
 func (g group) names() []string {
 	names := make([]string, len(g))

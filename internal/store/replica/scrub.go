@@ -25,6 +25,7 @@ type Scrub struct {
 	// Room, if set, returns the disk's free bytes, and whether those are so few that any garbage is worth a move.
 	Room func() (free int64, low bool)
 
+	use      Use
 	more     bool
 	replica  *Replica
 	check    bool
@@ -37,9 +38,29 @@ type Scrub struct {
 	scratch  []byte
 }
 
+// Use is about how many bytes of the disk each shard took, and how many a low disk would get back.
+type Use struct {
+	Shards  map[uint32]uint64
+	Garbage uint64
+}
+
+// Use returns what a finished pass has found.
+func (s *Scrub) Use() *Use {
+	for _, shard := range s.replica.shards {
+		rows, _ := s.replica.db.EstimateDiskUsage(tableKey(shard.number, 0), tableKey(shard.number, 0xff)) // then they count for nothing
+		if shard.at.Load() == nil {
+			s.use.Garbage += rows
+		} else {
+			s.use.Shards[shard.number] += rows
+		}
+	}
+	return &s.use
+}
+
 // NewScrub starts a pass. Without check it only reclaims space, which reads far less.
 func (r *Replica) NewScrub(check bool) *Scrub {
 	s := &Scrub{replica: r, check: check, findings: r.Condition().Findings, live: map[uint32]int64{}, scratch: make([]byte, headerSize+storeapi.PieceSize)}
+	s.use.Shards = map[uint32]uint64{}
 	r.writing.Lock()
 	s.indexed, s.shared = r.indexed, map[location]bool{}
 	r.writing.Unlock()
@@ -94,10 +115,12 @@ func (s *Scrub) More() bool { return s.more && len(s.live) > 0 }
 // worthEmptying reports whether enough of a segment is garbage.
 func (s *Scrub) worthEmptying(live, size int64) bool {
 	if _, low := s.room(); low {
-		return live == 0 || live*16 < size*15
+		return hasGarbage(live, size)
 	}
 	return live == 0 || live*2 < size
 }
+
+func hasGarbage(live, size int64) bool { return live == 0 || live*16 < size*15 }
 
 func (s *Scrub) room() (free int64, low bool) {
 	if s.Room == nil {
@@ -116,7 +139,9 @@ func (s *Scrub) choose() error {
 			return err
 		}
 		if live := s.live[number]; !s.worthEmptying(live, size) {
-			delete(s.live, number)
+			if delete(s.live, number); hasGarbage(live, size) {
+				s.use.Garbage += uint64(size - live)
+			}
 		} else if free -= live; free < 0 {
 			delete(s.live, number)
 			s.more = true
@@ -179,6 +204,9 @@ func (s *Scrub) walk() error {
 			return true, nil
 		}
 		id, at := parsePieceKey(key), parseLocation(value)
+		if table == tablePieces && !s.moving {
+			s.use.Shards[id.shard] += headerSize + uint64(at.length)
+		}
 		if candidate := s.mark(id, at); s.moving && !candidate || !s.moving && !s.check {
 			return true, nil
 		}

@@ -2548,7 +2548,10 @@ type Heartbeat struct {
 	// A gateway may have requests that no other has. It clears this once it has been drained, and has handed them over.
 	KeepsRequests bool `protobuf:"varint,240,opt,name=keeps_requests,json=keepsRequests,proto3" json:"keeps_requests,omitempty"`
 	// The workers and gateways that do not answer a gateway, by incarnation, and for how many seconds they have not.
-	Silences      map[uint64]uint32 `protobuf:"bytes,241,rep,name=silences,proto3" json:"silences,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// A follower lists the sequencers that it does not hear.
+	Silences map[uint64]uint32 `protobuf:"bytes,241,rep,name=silences,proto3" json:"silences,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// How much more a store could hold before its disk is low, once its garbage is gone.
+	RoomBytes     *uint64 `protobuf:"varint,260,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2744,6 +2747,13 @@ func (x *Heartbeat) GetSilences() map[uint64]uint32 {
 	return nil
 }
 
+func (x *Heartbeat) GetRoomBytes() uint64 {
+	if x != nil && x.RoomBytes != nil {
+		return *x.RoomBytes
+	}
+	return 0
+}
+
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
 type Demand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2828,7 +2838,9 @@ type ShardProgress struct {
 	// That of the last Batch applied.
 	Stamp uint64 `protobuf:"fixed64,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The next batch follows another one than that, so the shard goes no further.
-	Diverged      bool `protobuf:"varint,8,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,8,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// About how much of the disk its rows and committed bodies take, or zero if that is unknown.
+	Bytes         uint64 `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2917,6 +2929,13 @@ func (x *ShardProgress) GetDiverged() bool {
 		return x.Diverged
 	}
 	return false
+}
+
+func (x *ShardProgress) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 // TenantUse holds running totals and current counts.
@@ -3716,7 +3735,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x98\a\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xcc\a\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -3742,17 +3761,20 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x10unreached_stores\x18\xfa\x01 \x03(\tR\x0funreachedStores\x12(\n" +
 	"\x0funreached_epoch\x18\xfb\x01 \x01(\x04R\x0eunreachedEpoch\x12&\n" +
 	"\x0ekeeps_requests\x18\xf0\x01 \x01(\bR\rkeepsRequests\x12H\n" +
-	"\bsilences\x18\xf1\x01 \x03(\v2+.branchyard.cluster.Heartbeat.SilencesEntryR\bsilences\x1a;\n" +
+	"\bsilences\x18\xf1\x01 \x03(\v2+.branchyard.cluster.Heartbeat.SilencesEntryR\bsilences\x12#\n" +
+	"\n" +
+	"room_bytes\x18\x84\x02 \x01(\x04H\x01R\troomBytes\x88\x01\x01\x1a;\n" +
 	"\rSilencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x11\n" +
-	"\x0f_pinned_version\"{\n" +
+	"\x0f_pinned_versionB\r\n" +
+	"\v_room_bytes\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +
 	"\n" +
 	"waiting_us\x18\x03 \x01(\x03R\twaitingUs\x12!\n" +
-	"\fwaiting_runs\x18\x04 \x01(\rR\vwaitingRuns\"\x83\x02\n" +
+	"\fwaiting_runs\x18\x04 \x01(\rR\vwaitingRuns\"\x99\x02\n" +
 	"\rShardProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
@@ -3761,7 +3783,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\x12\x14\n" +
 	"\x05steps\x18\x06 \x01(\x04R\x05steps\x12\x14\n" +
 	"\x05stamp\x18\a \x01(\x06R\x05stamp\x12\x1a\n" +
-	"\bdiverged\x18\b \x01(\bR\bdiverged\"\xe7\x01\n" +
+	"\bdiverged\x18\b \x01(\bR\bdiverged\x12\x14\n" +
+	"\x05bytes\x18\t \x01(\x04R\x05bytes\"\xe7\x01\n" +
 	"\tTenantUse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x15\n" +
 	"\x06cpu_us\x18\x02 \x01(\x04R\x05cpuUs\x12\x18\n" +

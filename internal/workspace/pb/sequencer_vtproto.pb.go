@@ -910,6 +910,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 		}
 		r.Silences = tmpContainer
 	}
+	if rhs := m.RoomBytes; rhs != nil {
+		tmpVal := *rhs
+		r.RoomBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -954,6 +958,7 @@ func (m *ShardProgress) CloneVT() *ShardProgress {
 	r.Steps = m.Steps
 	r.Stamp = m.Stamp
 	r.Diverged = m.Diverged
+	r.Bytes = m.Bytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2786,6 +2791,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.UnreachedEpoch != that.UnreachedEpoch {
 		return false
 	}
+	if p, q := this.RoomBytes, that.RoomBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2852,6 +2860,9 @@ func (this *ShardProgress) EqualVT(that *ShardProgress) bool {
 		return false
 	}
 	if this.Diverged != that.Diverged {
+		return false
+	}
+	if this.Bytes != that.Bytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5639,6 +5650,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoomBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RoomBytes))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnreachedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachedEpoch))
 		i--
@@ -5954,6 +5972,11 @@ func (m *ShardProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Diverged {
 		i--
@@ -7693,6 +7716,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.UnreachedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachedEpoch))
 	}
+	if m.RoomBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RoomBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7749,6 +7775,9 @@ func (m *ShardProgress) SizeVT() (n int) {
 	}
 	if m.Diverged {
 		n += 2
+	}
+	if m.Bytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14456,6 +14485,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RoomBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14793,6 +14842,25 @@ func (m *ShardProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Diverged = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22648,6 +22716,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RoomBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22989,6 +23077,25 @@ func (m *ShardProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Diverged = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
