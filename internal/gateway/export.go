@@ -34,6 +34,8 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 			return err
 		}
 		defer transfers.leave()
+		// Otherwise a slow client would be broken off for the first read's room.
+		accountOf(ctx).release(forReads)
 		if v.Version > 0 { // or it is empty
 			defer g.pin(v.caller, v.Version, pinLingers)()
 		}

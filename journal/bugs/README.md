@@ -694,6 +694,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`verify` failed for good after an old worker's commit](old-worker-commits-a-stale-total.md) | upgrade | fixed |
 | [`node remove` killed a command in an open branch](remove-cuts-a-later-command-short.md) | moves | fixed |
 | [A gateway could not be removed though another had its requests](remove-waits-for-copies-that-were-made.md) | memory | fixed |
+| [A paged `cat` lost its transfer](paged-cat-loses-its-transfer.md) | memory | fixed |
 | [A gateway that stops drops requests that no other has room for](stopped-gateway-drops-uncopied-requests.md) | memory | open |
 | [A joined worker with a revoked token knows only its first sequencers](joined-worker-knows-only-old-sequencers.md) | keys | open |
 | [A lost shard let a queued id start early](lost-shard-lets-a-queued-id-start.md) | queue | fixed |
