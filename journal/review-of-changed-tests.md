@@ -26,6 +26,8 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | test | verdict |
 | --- | --- |
 | `TestARepeatedControlChangesNothing` | Its lost half is **replaced** by `TestALatePauseDoesNotUndoAResume`, which fails if the scheduler ignores the fence |
+| `TestRoomThatNoSearchFindsIsChargedToThoseWhoWrote`, `TestFilesInASocketAreChargedThoughTheirWriterHasEnded` | **Restored.** A new test of another matter had replaced their whole file. Both pass unchanged |
+| Tests that call `Resume` pass `nil` for `false` | **Kept.** Both mean that there are no scratch folders |
 | `TestAnImportThatWasAcceptedIsNeverRefused` | **Restored.** Its stalled imports use a client that never sends again, so a dropped one shows. That client has no pings, so a slow gateway does not break them. In either form the test needs 4 GiB: with 2, a gateway admits 16 transfers |
 | `TestARunLandsOrKeepsAllOfItsWork` | **Tightened.** Judging by the last branch alone fails 8 of 4,000 stories. In the three that were read, the run rightly kept an earlier branch. But the oracle added up what all branches had waived. Now one branch must explain every receipt |
 | `clients/unheard-conflict-commits` | **Kept.** `--foreground` only makes the set-up signal once. It still needs exit 5, and its assertions are the same |

@@ -34,6 +34,14 @@ type pass struct {
 	sights branch.Sights
 	// found has what other checks had left when it began.
 	found results
+	// left has what it changed itself, if it is the required one.
+	left results
+}
+
+// isOutdatedBy reports whether a later check has changed what this one saw, or has undone the required one's work.
+func (p pass) isOutdatedBy(change branch.Change) bool {
+	_, undone := p.left[change.Name]
+	return undone || p.sights.Include(change) && p.found[change.Name] != change.Result
 }
 
 // results has the digest of what the checks have left at each name that they changed.
@@ -119,7 +127,7 @@ func (s *session) sealCheck(checks *checking) error {
 
 // pass takes the checkout on which the first due check has passed. It returns the earlier ones that saw what that changed.
 func (c *checking) pass(checkout *branch.Checkout) (outdated []check, err error) {
-	latest := pass{c.due[0], checkout.Sights(), c.results}
+	latest := pass{c.due[0], checkout.Sights(), c.results, results{}}
 	var changes []branch.Change
 	if len(c.passed) > 0 {
 		changes, err = checkout.Changes()
@@ -127,12 +135,12 @@ func (c *checking) pass(checkout *branch.Checkout) (outdated []check, err error)
 	c.results = results{}
 	maps.Copy(c.results, latest.found)
 	for _, change := range changes {
-		c.results[change.Name] = change.Result
+		if c.results[change.Name] = change.Result; latest.isRequired() {
+			latest.left[change.Name] = change.Result
+		}
 	}
 	for _, p := range c.passed {
-		if slices.ContainsFunc(changes, func(change branch.Change) bool {
-			return p.sights.Include(change) && p.found[change.Name] != change.Result
-		}) {
+		if slices.ContainsFunc(changes, p.isOutdatedBy) {
 			outdated = append(outdated, p.check)
 		}
 	}
