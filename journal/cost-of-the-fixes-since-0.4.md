@@ -31,3 +31,18 @@ The same trial again, once nodes counted their bytes, gateways probed each other
 | gateways | 1.68; 1.25; 1.48 | 1.16; 1.18; 1.32 |
 
 The host kept the machine waiting during 0.4's first and third runs, and the other's second. So this shows no large cost, and could hide one of a fifth.
+
+## With claims and tentative attempts
+
+The host was quiet this time. The commit path's figures were not captured, and the fixes to git and to full stores are not on this path.
+
+| | fd003297 | ebd2d5eb |
+| --- | --- | --- |
+| tidewater, commit p99 in ms | 21.9; 22.5; 22.1 | 22.2; 21.8; 21.8 |
+| its added wait p50, ms | 43.5; 36.5; 35.0 | 42.9; 41.4; 40.6 |
+| its CPU for a commit, ms: workers | 17.2; 13.2; 13.0 | 21.9; 21.3; 20.8 |
+| sequencers | 3.45; 3.12; 3.04 | 3.83; 3.74; 3.71 |
+| stores | 4.84; 3.62; 3.38 | 3.79; 3.94; 3.72 |
+| gateways | 1.36; 1.08; 1.03 | 1.22; 1.19; 1.22 |
+
+**Workers take 61% more CPU for a commit, and sequencers 20% more,** by the medians. The workers' figure has been about 21 ms in all three trials, and only 0.4's has varied, so the earlier ones probably hid this cost. It has not been traced.

@@ -35,7 +35,10 @@ Each cell is one trial: the short windows of 101, and the worst share. In each t
 | `conflicts` | 0, 92% | 73, 44% |
 | `reservations` | 101, 13% | 101, 5% |
 
-Other work shared those cores. The 32-core machine's load was 52 to 83 for 0.4, and 61 to 98 now. So the table shows no gain, and **the fall in `conflicts` is not explained.**
+Other work shared those cores. The 32-core machine's load was 52 to 83 for 0.4, and 61 to 98 now. So the table shows no gain. A second pair of `conflicts` had 0 and 12 short windows.
+
+That variant then ran three times on two cores of a quiet machine. 0.4 had 58, 81 and 61 short windows, and ebd2d5eb had 81, 65 and 47.
+So both fall short once CPU runs out. The flood's worst share is lower now: 48%, 38% and 47%, against 63%, 47% and 67%. [Workers take more CPU](cost-of-the-fixes-since-0.4.md), which may be why.
 
 ## Tried, and not kept
 
