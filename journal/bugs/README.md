@@ -779,3 +779,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A backlog builds after a lost zone](backlog-after-a-lost-zone.md) | load | open |
 | [A large run kept the stores full](large-run-keeps-the-stores-full.md) | store | fixed |
 | [A small store copied shards for ever](small-store-copies-for-ever.md) | store | fixed |
+| [A closed `/cache` stayed closed](closed-cache-stays-closed.md) | workers | fixed |
+| [A rotation stopped a lone worker](rotation-stops-a-lone-worker.md) | operator | fixed |
+| [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | partly fixed |
+| [A restored snapshot lands an ignored file (open)](restored-snapshot-differs.md) | operator | open |
+| [A restored snapshot cannot be applied (open)](restored-snapshot-cannot-be-applied.md) | operator | open |
+| [A new or deleted file skips its rule's check (open)](new-file-skips-rule-check.md) | rules | open |

@@ -1,7 +1,7 @@
 // Package backup saves one snapshot of a cluster to a file, and loads it into a new cluster.
 //
 // A backup is a tar archive compressed with zstd, whose checksum covers all of it. Its first entry is branchyard.json:
-// the format (1), the version, the tenants, the policy, the images, and the clusters that the workspace has been in,
+// the format (1), the version, the tenants, the policy, the images, what is retained, and the clusters that the workspace has been in,
 // which let a git export continue. Then come files/PATH, and an entry named context, counter, message, queue or
 // snapshot for each value, with its key in the extended header BRANCHYARD.key. The queue's values are as package queue
 // stores them. A snapshot is a SavedRun, with its owner in BRANCHYARD.tenant. Images' parts come last, each in an entry
@@ -51,6 +51,8 @@ type manifest struct {
 	Images  []*api.AddImageRequest `json:"images,omitempty"`
 	// HadSecrets names the tenants that had any.
 	HadSecrets []string `json:"had_secrets,omitempty"`
+	// KeepVersions is the setting of retain. Zero keeps all.
+	KeepVersions uint64 `json:"keep_versions,omitempty"`
 
 	policy *api.Policy
 	oldest *uint64 // of the history that is held
@@ -132,6 +134,10 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	status, err := cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for {
 		head, err := cluster.Head(ctx)
 		if err != nil {
@@ -159,7 +165,7 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 				}
 				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
-			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, policy, oldest}, err
+			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, policy, oldest}, err
 		}
 	}
 }

@@ -162,7 +162,19 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 			}
 		}
 	}
-	return errors.Join(append(failures, b.restoreQueue(ctx, cluster))...)
+	return errors.Join(append(failures, b.restoreQueue(ctx, cluster), b.restoreRetention(ctx, cluster))...)
+}
+
+// restoreRetention comes last, so that nothing is freed before the queued runs that need it are there.
+func (b *Backup) restoreRetention(ctx context.Context, cluster *client.Client) error {
+	keep := b.manifest.KeepVersions
+	if keep == 0 {
+		return nil
+	}
+	if err := cluster.Configure(ctx, &api.ConfigureRequest{KeepVersions: &keep}); err != nil {
+		return fmt.Errorf("the data is restored, but run `branchyard retain %d`: %w", keep, err)
+	}
+	return nil
 }
 
 func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 func newRotate() *cobra.Command {
@@ -118,7 +120,7 @@ func reissue(c cli.Call, cluster *identity.Cluster) error {
 	} else if caller.OldestRelease < upgrade.This {
 		return errors.New("some nodes have an older version than this program: upgrade or remove them first")
 	}
-	if err := checkCanRestart(cluster); err != nil {
+	if err := checkCanRestart(c, cluster); err != nil {
 		return err
 	}
 	err = cluster.Edit(func() error {
@@ -149,7 +151,7 @@ func reissue(c cli.Call, cluster *identity.Cluster) error {
 }
 
 // checkCanRestart refuses a local cluster with a stopped sequencer, for which the others might wait once restarted.
-func checkCanRestart(cluster *identity.Cluster) error {
+func checkCanRestart(c cli.Call, cluster *identity.Cluster) error {
 	if !cluster.Local {
 		return nil
 	}
@@ -160,6 +162,28 @@ func checkCanRestart(cluster *identity.Cluster) error {
 	for _, voter := range running.WithRole(identity.Sequencer) {
 		if running.PID(voter.Name) == 0 {
 			return fmt.Errorf("%s is not running, and a restarted sequencer may need it: start or remove it first", voter.Name)
+		}
+	}
+	return checkBranchesCanMove(c, func(worker string) bool { return running.PID(worker) != 0 })
+}
+
+// checkBranchesCanMove refuses to stop the only worker under an open branch. It would take no runs until the branch ended.
+func checkBranchesCanMove(c cli.Call, restarts func(worker string) bool) error {
+	status, err := c.Cluster.Status(c.Context())
+	if err != nil {
+		return err
+	}
+	runs, err := c.Cluster.Runs(c.Context(), &api.ListRunsRequest{LiveOnly: true, Limit: math.MaxInt32})
+	if err != nil {
+		return err
+	}
+	for _, run := range runs.Live {
+		takesIt := func(node *api.NodeStatus) bool {
+			return node.Role == identity.Worker && node.State == "up" && node.Name != run.Worker
+		}
+		if run.Summary == summary.OpenBranch && restarts(run.Worker) && !slices.ContainsFunc(status.Nodes, takesIt) {
+			return fmt.Errorf("%s must restart, and no other worker can take its open branch %s: commit or close that, or add a worker",
+				run.Worker, run.Id)
 		}
 	}
 	return nil

@@ -10,6 +10,9 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
+// OpenBranch is the summary of every open branch.
+const OpenBranch = "open branch"
+
 // length bounds a summary, in characters.
 const length = 200
 
@@ -22,7 +25,7 @@ func Of(spec *api.RunSpec, tenant *api.Tenant) string {
 	var text string
 	switch {
 	case spec.Open:
-		return "open branch"
+		return OpenBranch
 	case len(spec.InlineScript) > 0:
 		return "inline script"
 	case len(spec.Command) > 0:

@@ -105,7 +105,20 @@ func (c *Caches) Shared(tenant string) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	path := c.sharedPath(tenant)
+	resetAccess(path)
 	return path, MakeForAgents(path)
+}
+
+// resetAccess takes back what agents, which own a shared folder, did to its mode and to the modes that new files get in it.
+// It may fail, as on a read-only disk, where a run can still do without its cache.
+func resetAccess(path string) {
+	const defaultList = "system.posix_acl_default"
+	if info, err := os.Stat(path); err == nil && info.Mode() != fs.ModeDir|0o700 {
+		_ = os.Chmod(path, 0o700)
+	}
+	if _, err := unix.Getxattr(path, defaultList, nil); err == nil {
+		_ = unix.Removexattr(path, defaultList)
+	}
 }
 
 // Private returns an empty folder for one program. It is deleted once discard has been called.
@@ -144,6 +157,7 @@ func (c *Caches) Use(tenant string, limit uint64, mounted fs.FileInfo, user *Use
 	if info, err := os.Stat(path); err != nil || !os.SameFile(info, mounted) {
 		return nil
 	}
+	resetAccess(path)
 	t := c.tenant(tenant, limit)
 	if t.shared == nil || !os.SameFile(t.shared.info, mounted) {
 		t.shared = &folder{path: path, info: mounted, users: map[*User]bool{}}

@@ -94,6 +94,22 @@ func TestATrimKeepsWhatWasUsedLatelyAndLeavesNoHoles(t *testing.T) {
 	}
 }
 
+func TestEachUserFindsTheSharedFolderOpen(t *testing.T) {
+	f := newFixture(t)
+	for sandbox, begin := range map[string]func(){
+		"new":    func() { _, err := f.Shared("test"); f.must(err) },
+		"reused": func() { f.use(&User{})() },
+	} {
+		f.must(os.Chmod(f.shared, os.ModeSticky))
+		begin()
+		info, err := os.Stat(f.shared)
+		f.must(err)
+		if info.Mode() != os.ModeDir|0o700 {
+			t.Errorf("a %s sandbox finds the mode %v", sandbox, info.Mode())
+		}
+	}
+}
+
 func TestOneToolDoesNotPushTheOthersOut(t *testing.T) {
 	f := newFixture(t)
 	for n := range 16 {
