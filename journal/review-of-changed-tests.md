@@ -35,6 +35,12 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `rollout/apply-fails-on-an-old-worker`, `rollout/old-gateway-shows-half-of-kept-changes`, `bridge/folder-import-overwrites-the-winner`, `operator/lost-queue-shard-stops-every-run` | **As strict.** Each gained a case, and its earlier ones have the same steps and limits |
 | The ledger's `queue` helper, `TestWhereAllWaitAlikeNoneFloods` and the load model | **As strict.** They no longer set `WaitingUs`, which neither this leader nor 0.4's reads |
 | `searchtest.Versions` | **As strict.** It compiles a scan as stores do, and now passes on each file's version |
+| `operator/checked-review-import` | **As strict again.** Under `lines`, a second landing could be stopped by the merge and not by the marker. The added lines remove the change and require `already_done` of the import. The late `apply` has no such check |
+| `branch/agents-share-a-cgo-package` | **As strict on answers.** Only `runtime/cgo` may now be compiled again, because it includes system headers |
+| `branch/check-misses-a-cgo-header` | **Stricter on answers:** the check must fail on the broken header. The demand for warmth went with checks' warm caches |
+| `lands_if_short` in faults/lib.sh | **Stricter.** The script's own delays no longer excuse a wait, and a run that is never seen parked fails |
+| `reservations/import-starves` | **Stricter, but narrower.** A repository must land at one command, not eight, with every rival's line. A plain folder, which the script first showed, is no longer asked to land: it ends in a conflict rather than overwrite |
+| `record/dropped-send-disowns-a-standing-receive` | **Rightly without** the demand that a branch from a snapshot be handed the send again. The conflict has printed that send to the caller |
 
 ## Tests of 0.4 whose names are gone
 

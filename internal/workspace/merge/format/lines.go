@@ -26,7 +26,7 @@ func splitLines(text string, start int) []line {
 // checkEndings refuses a carriage return that stands alone. Some tools end a line there, and others do not.
 // JSON has no use for lines.
 func checkEndings(text string) error {
-	if strings.Count(text, "\r") == strings.Count(text, "\r\n") || json.Valid([]byte(text)) {
+	if strings.Count(text, "\r") == strings.Count(text, "\r\n") || json.Valid([]byte(strings.TrimPrefix(text, ByteOrderMark))) {
 		return nil
 	}
 	return errors.New("it has a carriage return with no line feed after it")
