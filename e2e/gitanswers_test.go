@@ -61,6 +61,10 @@ func TestGitSearchesOnlyWhatItTracks(t *testing.T) {
 		"rm d/f"+ask,
 		"git rm -q d/f; echo own line > d/f"+ask,
 		"git reset -q v1"+ask,
+		"echo own line | tee new d/added; /usr/bin/git add d/added"+ask,
+		"echo own line | tee new d/added; (export GIT_INDEX_FILE=$PWD/.git/mine; git read-tree HEAD; git add d"+ask+")",
+		`printf '#!/bin/sh\necho own > d/made; git add d; git ls-files d; git grep own' > .git/hooks/pre-commit
+			chmod +x .git/hooks/pre-commit; echo 1 >> top; git commit -qam Mine`,
 		"echo 1 > d/f; git stash -q; echo 2 > d/f; git commit -qam Two; git stash pop >/dev/null; git ls-files",
 	)
 }

@@ -41,6 +41,8 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `lands_if_short` in faults/lib.sh | **Stricter.** The script's own delays no longer excuse a wait, and a run that is never seen parked fails |
 | `reservations/import-starves` | **Stricter, but narrower.** A repository must land at one command, not eight, with every rival's line. A plain folder, which the script first showed, is no longer asked to land: it ends in a conflict rather than overwrite |
 | `record/dropped-send-disowns-a-standing-receive` | **Rightly without** the demand that a branch from a snapshot be handed the send again. The conflict has printed that send to the caller |
+| `TestATreeThatAnotherProgramOpensIsARead` | **Kept.** It is stricter about reads: `ls-tree` prints directories' ids, so the old test asked for a bug. It is looser about needless conflicts: `du .git` is gone, and now conflicts with every commit, as `git count-objects` and `/usr/bin/git show HEAD:FILE` do |
+| `TestSearchesPrintWhatTheRealProgramsDoOnTheMount` | **Kept.** It asked for an untracked file that git does not show. It expects the same output, and now has a file that must not show. No test had a hook's index, which [was wrong](bugs/grep-disturbs-a-running-git.md) |
 
 ## Tests of 0.4 whose names are gone
 

@@ -729,6 +729,12 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Another program fails on a file that has just changed (open)](another-program-fails-on-a-changed-file.md) | git | open |
 | [`git stash` reads untouched files (open)](stash-reads-untouched-files.md) | git | open |
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
+| [Git undid another run's change without naming an old commit](unnamed-past-undoes-rivals.md) | git | fixed |
+| [`git grep` disturbed a running git, and used the wrong index](grep-disturbs-a-running-git.md) | git | fixed |
+| [Git took the index from a program that was reading it](git-pulls-the-index-from-a-reader.md) | git | fixed |
+| [`git status` failed after a file replaced a folder](status-fails-in-a-sixth-attempt.md) | git | fixed |
+| [`git commit` dies over an untouched file with the same content (open)](commit-dies-over-a-twin.md) | git | open |
+| [A snapshot loses the old commit under a branch (open)](snapshot-loses-an-old-commit.md) | git | open |
 | [A visit to an old commit widened later reads](old-visit-widens-later-reads.md) | git | fixed |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |
 | [Shards moved to stores that no worker reached](shards-move-beyond-the-workers.md) | health | fixed |

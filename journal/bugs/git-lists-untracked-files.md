@@ -7,6 +7,6 @@
 **Cause.** The search that answers both commands took every file that would land for tracked.
 
 **Fix.** It asks the worker which files the index lacks, and leaves those out. If the index has a conflict or a deleted file, the real `ls-files` answers.
-That costs two calls to the worker, which were not timed.
+That costs [one call](grep-disturbs-a-running-git.md) to the worker, which was not timed.
 
 **Test.** `TestGitSearchesOnlyWhatItTracks`.

@@ -12,11 +12,9 @@ That costs two merges by lines before a refusal, which were not timed.
 **What failed.** Merging the change in once more, since equal edits conflict under `lines`. It is taken out and put in again instead.
 The first fix also refused a state of the agent's that the trunk happened to have had long before.
 
-**Patches and other work trees.** Any diff with the old commit made every later patch suspect, and nothing from another work tree was known to be the agent's.
-A diff from the old commit to the present now counts only against `git apply -R` and `patch`, or after a further move.
-What `git commit` makes in a work tree that began at the present is sound, until some program has named a commit from before the move, or opened its files.
+Trusting a diff from the old commit to the present, and commits in a work tree that began at the present, [let true undoing land](unnamed-past-undoes-rivals.md). That was undone.
 
-**Still open.** The agent's own exact removal of a rival's change, by a patch or in another work tree, after git has had the old files.
-The worker sees neither a patch nor that work tree, so it cannot tell this from the undoing that it must refuse. The changes are kept for `apply`.
+**Still open.** A patch of the agent's own that exactly removes a rival's change, once git has printed a diff with the old commit or a work tree has been left behind. Likewise a commit from another work tree that removes or moves a rival's new file.
+The worker sees neither a patch nor that work tree, so it cannot tell these from the undoing that it must refuse. The changes are kept for `apply`.
 
 **Test.** `faults/run git/merge-is-taken-for-an-undo`.

@@ -57,6 +57,8 @@ const (
 	Done = "git_done"
 	// Show records the reads of the Paths, Objects and Printed ids that a running command is about to tell of.
 	Show = "git_show"
+	// Tracked tells a search which files are Untracked, and as Dirty those of the index that may be gone. It needs no Open.
+	Tracked = "git_tracked"
 )
 
 // The shapes of an index.
@@ -148,6 +150,8 @@ type Reply struct {
 	Grafts string
 	// HasOlder says that git has been shown commits which are the trunk's ancestors only by a graft.
 	HasOlder bool
+	// InConflict says that the index has an unmerged file.
+	InConflict bool
 
 	// Shape is the one that was asked for, or else Partial with nothing omitted.
 	Shape   string
@@ -178,7 +182,7 @@ func (r *Request) fields() []any {
 func (r *Reply) fields() []any {
 	return []any{
 		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotStop, &r.Outdated,
-		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs, &r.HasOlder,
+		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs, &r.HasOlder, &r.InConflict,
 	}
 }
 

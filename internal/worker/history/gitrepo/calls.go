@@ -31,7 +31,7 @@ func (r *Repository) Call(name string, request *gitcall.Request) (*gitcall.Reply
 	c := &call{Repository: r, Request: request, reply: &gitcall.Reply{Supplied: true, Checking: r.Checkout != nil}}
 	answer := map[string]func() error{
 		gitcall.Open: c.open, gitcall.Prepare: c.prepare, gitcall.Keep: c.keep, gitcall.Monitor: c.monitor,
-		gitcall.Show: c.show, gitcall.Done: c.done,
+		gitcall.Show: c.show, gitcall.Done: c.done, gitcall.Tracked: c.tracked,
 	}[name]
 	r.Branch.SyncGitDir()
 	if err := answer(); err != nil {
@@ -62,7 +62,7 @@ func (r *Repository) changedFiles() ([]string, error) {
 
 // open records what the command reads by naming it, and moves the repository on if it must.
 func (c *call) open() error {
-	if err := errors.Join(c.takeFullIndex(c.current.Load()), c.acceptOtherWorkTrees()); err != nil {
+	if err := c.takeFullIndex(c.current.Load()); err != nil {
 		return err
 	}
 	var named []string
@@ -251,6 +251,37 @@ func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error
 		}
 	}
 	return widened, errors.Join(err, c.describeIndex(widened, changes, changed))
+}
+
+// tracked changes nothing, so that a search may run beside any other git.
+func (c *call) tracked() error {
+	t := c.current.Load().trunk
+	changed, errChanged := c.changedFiles()
+	changes, err := c.stagedByAny(t)
+	if len(c.Index) > 0 {
+		changes, err = t.compare(c.Index, nil)
+	}
+	if err := errors.Join(err, errChanged); err != nil {
+		return err
+	}
+	untracked, err := c.untracked(t, changes, changed)
+	if err != nil {
+		return err
+	}
+	slices.Sort(untracked)
+	c.reply.Untracked = untracked
+	c.reply.Dirty = slices.DeleteFunc(append(changed, changes.added()...), func(path string) bool {
+		_, isUntracked := slices.BinarySearch(untracked, path)
+		entries, isStaged := changes[path]
+		return isUntracked || isStaged && len(entries) == 0
+	})
+	c.reply.InConflict = slices.ContainsFunc(c.reply.Dirty, changes.inConflict)
+	if version := c.Branch.Version(); c.Checkout == nil && version != t.head { // another run may have added one of them
+		newer, err := c.differingFiles(untracked, t.head, version)
+		c.reply.Outdated = len(newer) > 0
+		return err
+	}
+	return nil
 }
 
 // untracked returns the files that may land, and that the index lacks.

@@ -169,23 +169,33 @@ func (r *Repository) supplyFullIndex(current *state) error {
 	return r.create(files{gitcall.FullIndex: full, givenPath: given})
 }
 
-// takeFullIndex moves what such a program has staged to the sparse index, which git may have changed meanwhile too.
-// The next one gets a new full index.
+// stagedByAny adds what such a program has staged to the sparse index's changes, since git may have made some meanwhile too.
+func (r *Repository) stagedByAny(t *trunk) (staged, error) {
+	changes, err := r.readStaged(t, gitcall.Index)
+	if err != nil || !r.has(gitcall.FullIndex) {
+		return changes, err
+	}
+	left, err := r.readStaged(t, gitcall.FullIndex)
+	given := maps.Clone(changes)
+	if err == nil && r.has(givenPath) {
+		given, err = r.readStaged(t, givenPath)
+	}
+	changes.apply(given, left)
+	return changes, err
+}
+
+// takeFullIndex moves all that to the sparse index. The next program gets a new full one.
 func (r *Repository) takeFullIndex(current *state) error {
 	if !r.has(gitcall.FullIndex) {
 		return nil
 	}
-	changes, errSparse := r.readStaged(current.trunk, gitcall.Index)
-	left, err := r.readStaged(current.trunk, gitcall.FullIndex)
-	given := maps.Clone(changes)
-	if err = errors.Join(err, errSparse); err == nil && r.has(givenPath) {
-		given, err = r.readStaged(current.trunk, givenPath)
-		err = errors.Join(err, r.fs.Remove(givenPath))
+	changes, err := r.stagedByAny(current.trunk)
+	if err == nil && r.has(givenPath) {
+		err = r.fs.Remove(givenPath)
 	}
 	if err != nil {
 		return err
 	}
-	changes.apply(given, left)
 	index, err := current.trunk.sparseIndex(changes, current.cone)
 	if err != nil {
 		return err

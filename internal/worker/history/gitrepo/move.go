@@ -47,7 +47,11 @@ func (r *Repository) catchUp(named []string, always bool) error {
 		return nil
 	}
 	if !always && r.Branch.Origin() == current.trunk.head {
-		paths := slices.DeleteFunc(append(changed, named...), func(path string) bool {
+		displaced, err := current.trunk.displacedBy(changed)
+		if err != nil {
+			return err
+		}
+		paths := slices.DeleteFunc(slices.Concat(changed, displaced, named), func(path string) bool {
 			return path == "" || !r.Rules().CanRead(path)
 		})
 		if differing, err := r.differingFiles(paths, current.trunk.head, version); len(differing) == 0 {
@@ -55,6 +59,28 @@ func (r *Repository) catchUp(named []string, always bool) error {
 		}
 	}
 	return r.move(current, version)
+}
+
+// displacedBy returns the tip's files that are above or under some paths, and so cannot be there beside files at those.
+func (t *trunk) displacedBy(paths []string) (displaced []string, err error) {
+	dirs := cone{}
+	for _, path := range paths {
+		dirs.add(keys.Parent(path))
+	}
+	if err := t.loadAll(dirs); err != nil {
+		return nil, err
+	}
+	for dir := range dirs {
+		if node, _ := t.node(dir); node.Mode != 0 && !node.IsTree() { // its parent has been loaded
+			displaced = append(displaced, dir)
+		}
+	}
+	for _, path := range paths {
+		if node, _ := t.node(path); node.IsTree() && err == nil {
+			err = t.each(path, func(string) bool { return true }, func(file gitformat.Entry) { displaced = append(displaced, file.Path) })
+		}
+	}
+	return displaced, err
 }
 
 func (r *Repository) differingFiles(paths []string, then, now uint64) (differing []string, err error) {
@@ -123,7 +149,7 @@ func (r *Repository) move(current *state, version uint64) error {
 	r.visited = visited
 	r.current.Store(next)
 	r.Branch.MoveOrigin(version)
-	return r.Branch.Invalidate([]string{packDir})
+	return errors.Join(r.noteOtherWorkTrees(), r.Branch.Invalidate([]string{packDir}))
 }
 
 func (b *rebase) moveAll(c cone) error {

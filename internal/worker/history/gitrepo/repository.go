@@ -74,8 +74,6 @@ type Repository struct {
 	olderTips map[gitformat.ID]gitformat.ID
 	// visited has the commits that HEAD has been at since the last move, and those that the move made.
 	visited map[gitformat.ID]bool
-	// madeElsewhere has the commits of other work trees whose files git may write.
-	madeElsewhere map[gitformat.ID]bool
 	// pastHead is the older commit that HEAD was last found at, or built on.
 	pastHead gitformat.ID
 	// pastFiles is the same while the files have gone there with it. Later changes to those are the agent's own.
@@ -109,10 +107,7 @@ var _ branch.Repository = (*Repository)(nil)
 
 // New does nothing until the repository is used. It ends with ctx.
 func New(ctx context.Context, options Options) *Repository {
-	return &Repository{
-		Options: options, ctx: ctx, fs: branch.FS{Branch: options.Branch},
-		visited: map[gitformat.ID]bool{}, madeElsewhere: map[gitformat.ID]bool{},
-	}
+	return &Repository{Options: options, ctx: ctx, fs: branch.FS{Branch: options.Branch}, visited: map[gitformat.ID]bool{}}
 }
 
 // Supply implements branch.Repository.

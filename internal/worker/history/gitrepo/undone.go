@@ -148,54 +148,6 @@ func (c *call) acceptAsked(id, replaced gitformat.ID) error {
 	})
 }
 
-// acceptOtherWorkTrees lets git write what has been committed in those that began at the present. The mount does not see
-// their files, so that ends once anything older may have got there.
-func (c *call) acceptOtherWorkTrees() error {
-	var made []gitformat.ID
-	err := c.judgeFiles(func(j judgement) error {
-		if j.fetched {
-			return nil
-		}
-		paths, err := j.filesUnder(".git/worktrees")
-		for _, path := range paths {
-			if !strings.HasSuffix(path, "/logs/HEAD") {
-				continue
-			}
-			made = append(made, j.committedSinceThePresent(path)...)
-		}
-		return err
-	})
-	for _, id := range made {
-		if err == nil && !c.madeElsewhere[id] {
-			err = errors.Join(c.acceptAsked(id, c.current.Load().trunk.tip().id), c.take(pathBytes/4))
-			c.madeElsewhere[id] = true
-		}
-	}
-	return err
-}
-
-// committedSinceThePresent returns what `git commit` has made in a work tree, until its reflog first leads to the past.
-func (j judgement) committedSinceThePresent(reflog string) (made []gitformat.ID) {
-	content, _ := j.read(reflog) // without it, nothing is accepted
-	ages := j.agesForMount()
-	var last string
-	for entry := range strings.Lines(string(content)) {
-		before, rest, _ := strings.Cut(entry, " ")
-		after, _, _ := strings.Cut(rest, " ")
-		id, valid := gitformat.ParseID(after)
-		if !valid || last != "" && before != last { // its HEAD was changed by hand
-			break
-		}
-		if last != "" && strings.Contains(rest, "\tcommit") {
-			made = append(made, id)
-		} else if _, isPast, err := ages.pastOf(id); isPast || err != nil {
-			break
-		}
-		last = after
-	}
-	return made
-}
-
 func (j judgement) reviewAll() error {
 	for path, f := range j.files {
 		if !f.byGit && !f.undone {

@@ -1,7 +1,6 @@
 package gitrepo
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -18,10 +17,6 @@ type writers struct {
 	readers map[string]bool
 	// exported says that git may have made a patch or an archive of a commit that was left behind.
 	exported bool
-	// patchedTo is the trunk at which git first printed the changes since such a commit. Those lead back only in reverse.
-	patchedTo *trunk
-	// fetched says that a program may have taken files from before a move to where the mount does not see them.
-	fetched bool
 }
 
 // unpackers are the programs that write the files of a patch or an archive.
@@ -30,18 +25,15 @@ var unpackers = []string{"patch", "tar", "unzip"}
 // sideOption settles a conflict in favour of one side.
 var sideOption = lazy.Regexp(` (--|-X ?|--strategy-option[= ])(ours|theirs) `)
 
-// reverseOption turns a patch round.
-var reverseOption = lazy.Regexp(`^(-[^-]*R|--rev)`)
-
 func (j judgement) noteReader(name string, by branch.FS, id gitformat.ID) error {
 	_, isBehind := j.superseded[id]
 	if isBehind {
 		if _, err := j.readCommit(id); err == nil { // which tells of no file
-			j.noteNamed(by.Words())
+			j.exported = j.exported || j.exports(by.Words())
 			return nil
 		}
 	}
-	if name == gitcall.Program || j.fetched && j.mayBeGit(name) {
+	if j.mayBeGit(name) {
 		return nil
 	}
 	if source, isBlob := j.objects.source(id).(*blob); isBlob {
@@ -54,18 +46,12 @@ func (j judgement) noteReader(name string, by branch.FS, id gitformat.ID) error 
 	if !isBehind || !j.has(readyPath) {
 		return nil
 	}
-	command, _ := splitCommand(by.Words())
-	j.fetched = j.fetched || name != "git" || !slices.Contains([]string{"add", "commit", "status", "log", "blame"}, command)
-	if j.mayBeGit(name) {
-		return nil
-	}
 	j.readers[name] = true
 	return j.take(pathBytes)
 }
 
 func (w *writers) mayBeGit(name string) bool {
-	return name == "git" || name == gitcall.Program || w.readers[name] || w.exported && slices.Contains(unpackers, name) ||
-		w.patchedTo != nil && name == "patch" // which offers to turn a patch round
+	return name == "git" || name == gitcall.Program || w.readers[name] || w.exported && slices.Contains(unpackers, name)
 }
 
 // mayGoBack reports whether a program may be taking back what the agent has not asked for.
@@ -82,7 +68,7 @@ func (j judgement) mayGoBack(name string, by branch.FS, path string) bool {
 			return false
 		}
 	case "apply", "am":
-		return j.exported || j.patchedTo != nil && (j.patchedTo != j.trunk || slices.ContainsFunc(words, reverseOption().MatchString))
+		return j.exported
 	case "revert":
 		return slices.Contains(words, "--stdin") ||
 			slices.ContainsFunc(words, isRange) && slices.ContainsFunc(namesAmong(words), j.isLeftBehind)
@@ -94,26 +80,25 @@ func (j judgement) mayGoBack(name string, by branch.FS, path string) bool {
 	return !slices.ContainsFunc(names, j.asksForThePast) || slices.ContainsFunc(names, j.isLeftBehind)
 }
 
-// noteNamed hears of a command that opens a commit which was left behind.
-func (j judgement) noteNamed(all []string) {
+// exports reports whether a command prints the way back to a commit that was left behind, or its files.
+func (j judgement) exports(all []string) bool {
 	command, words := splitCommand(all)
-	if !slices.ContainsFunc(namesAmong(words), j.isLeftBehind) {
-		return
-	}
-	j.fetched = true
-	switch {
-	case command == "diff" && j.leadsForward(words):
-		j.patchedTo = cmp.Or(j.patchedTo, j.trunk)
-	case command == "archive" || command == "format-patch" || strings.HasPrefix(command, "diff"):
-		j.exported = true
-	}
+	printsFiles := command == "archive" || command == "format-patch" || strings.HasPrefix(command, "diff")
+	return printsFiles && slices.ContainsFunc(namesAmong(words), j.isLeftBehind)
 }
 
-// leadsForward reports whether a comparison has what was left behind only on its first side.
-func (j judgement) leadsForward(words []string) bool {
-	maySwap := func(word string) bool { return reverseOption().MatchString(word) || strings.Contains(word, "^") }
-	names := namesAmong(slices.DeleteFunc(slices.Clone(words), func(word string) bool { return word != "--" && strings.HasPrefix(word, "-") }))
-	return len(names) > 0 && !slices.ContainsFunc(words, maySwap) && !slices.ContainsFunc(append(names[1:], "HEAD"), j.isLeftBehind)
+// noteOtherWorkTrees counts one that was left behind as an export. Git prints the way back from there without naming it.
+func (r *Repository) noteOtherWorkTrees() error {
+	return r.judgeFiles(func(j judgement) error {
+		paths, err := j.filesUnder(".git/worktrees")
+		for _, path := range paths {
+			if !j.exported && strings.Count(path, "/") == 3 && strings.HasSuffix(path, "/HEAD") {
+				head, _ := j.read(path) // it may just have been removed
+				j.exported = j.isLeftBehind(strings.TrimPrefix(strings.TrimSpace(string(head)), "ref: "))
+			}
+		}
+		return err
+	})
 }
 
 // asksForThePast reports whether a word names a point of the history, or counts back from the present.
@@ -132,7 +117,8 @@ func (j judgement) isLeftBehind(word string) bool {
 			return true
 		}
 	}
-	ref, _ := j.read(".git/refs/heads/" + name) // most words name no branch
+	short := strings.TrimPrefix(strings.TrimPrefix(name, "refs/"), "heads/")
+	ref, _ := j.read(".git/refs/heads/" + short) // most words name no branch
 	id, _ := gitformat.ParseID(strings.TrimSpace(string(ref)))
 	if name == "HEAD" {
 		id = j.head()

@@ -12,7 +12,7 @@ type gitBranch interface {
 }
 
 func init() {
-	for _, name := range []string{gitcall.Open, gitcall.Prepare, gitcall.Keep, gitcall.Monitor, gitcall.Show, gitcall.Done} {
+	for _, name := range []string{gitcall.Open, gitcall.Prepare, gitcall.Keep, gitcall.Monitor, gitcall.Show, gitcall.Done, gitcall.Tracked} {
 		verb := verbs[name]
 		verb.arguments = anyNumber
 		verb.call = func(b Branch, f fields) (fields, error) { return callGit(b, name, f) }

@@ -38,10 +38,7 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 			return err
 		}
 	}
-	index := resolve(confine.Workspace, cmp.Or(os.Getenv(indexVariable), gitcall.Index))
-	if index == gitDir+"/index" {
-		index = absolute(gitcall.Index)
-	}
+	index := chosenIndex()
 	if index != absolute(gitcall.Index) && c.shape != gitcall.NoIndex {
 		request.Index, _ = os.ReadFile(index) // there may be none yet
 		if !c.comesFromWorker(request.Index) {
@@ -66,6 +63,15 @@ func (c *command) execute(request *gitcall.Request, opened *gitcall.Reply) error
 		return git.runAsParent()
 	}
 	return git.become()
+}
+
+// chosenIndex returns the path of the caller's own index, or else that of the sparse one.
+func chosenIndex() string {
+	index := resolve(confine.Workspace, cmp.Or(os.Getenv(indexVariable), gitcall.Index))
+	if index == gitDir+"/index" {
+		return absolute(gitcall.Index)
+	}
+	return index
 }
 
 var errMovedFirst = errors.New("the repository moved before the command began")

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
-	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 )
 
@@ -45,25 +44,25 @@ func (c *command) untracked() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := &gitcall.Request{Shape: gitcall.Partial, Nested: c.nested}
-	if opened, err := w.call(gitcall.Open, request); err != nil || !opened.Supplied {
+	request := &gitcall.Request{}
+	if index := chosenIndex(); index != absolute(gitcall.Index) {
+		if request.Index, _ = os.ReadFile(index); len(request.Index) == 0 {
+			return nil, errAskGit
+		}
+	}
+	tracked, err := w.call(gitcall.Tracked, request)
+	if err != nil || !tracked.Supplied || tracked.Outdated || c.name == "ls-files" && listsMore(tracked) {
 		return nil, cmp.Or(err, errAskGit)
 	}
-	prepared, err := w.call(gitcall.Prepare, request)
-	if err != nil || prepared.Outdated || c.name == "ls-files" && listsMore(prepared) {
-		return nil, cmp.Or(err, errAskGit)
-	}
-	return prepared.Untracked, nil
+	return tracked.Untracked, nil
 }
 
 // listsMore reports whether an index has a name twice, or one whose file is gone.
-func listsMore(prepared *gitcall.Reply) bool {
-	entries, _ := gitformat.ParseIndex(prepared.Index) // the worker has made it
-	return slices.ContainsFunc(entries, func(entry gitformat.Entry) bool { return entry.Stage > 0 }) ||
-		slices.ContainsFunc(prepared.Dirty, func(file string) bool {
-			info, err := os.Lstat(absolute(file))
-			return err != nil || info.IsDir()
-		})
+func listsMore(tracked *gitcall.Reply) bool {
+	return tracked.InConflict || slices.ContainsFunc(tracked.Dirty, func(file string) bool {
+		info, err := os.Lstat(absolute(file))
+		return err != nil || info.IsDir()
+	})
 }
 
 // mayHaveSearchSettings reports whether any source of git's configuration mentions one, or another source.

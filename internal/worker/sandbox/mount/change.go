@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 )
 
 // The kernel's copy of a file cannot be replaced under a program that is using it:
@@ -46,7 +47,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	}
 	err := m.device.options.Pause(func() {
 		m.writeBackAll()
-		for _, path := range m.unlinkChanged(apply(), true) {
+		for _, path := range m.unlinkChanged(m.keepIndexOpen(paths, apply), true) {
 			m.invalidate(path, true)
 		}
 	})
@@ -54,6 +55,24 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 		return fmt.Errorf("the worker cannot pause the programs that use the mount: %w", err)
 	}
 	return nil
+}
+
+// keepIndexOpen makes a change. If that removes git's index, as any git command may, its readers go on as after unlink(2).
+func (m *Mount) keepIndexOpen(paths []string, apply func() []string) []string {
+	dir, name := m.nodes.placeOfFile(gitcall.FullIndex)
+	if dir == nil || !slices.Contains(paths, gitcall.FullIndex) {
+		return apply()
+	}
+	handle, err := m.fs.Open(gitcall.FullIndex)
+	changed := apply()
+	switch {
+	case err != nil: // it was gone already
+	case m.fs.HasFile(gitcall.FullIndex):
+		handle.Close()
+	default:
+		m.nodes.remove(dir, name, handle)
+	}
+	return changed
 }
 
 // placeOfFile returns the directory and name of a regular file that the kernel knows, or nil.
