@@ -157,7 +157,7 @@ func (t *Tree) holders(claim func(string) Claim) (holders []*holder) {
 // evict ends sandboxes until memory will no longer be short once they are gone. Those that are confined go first.
 func evict(holders []*holder, held, free int64) {
 	release := func(h *holder, bytes int64) { h.bytes, held, free = h.bytes-bytes, held-bytes, free+bytes }
-	if held > heldPerFree*free && evictConfined(holders) {
+	if held > heldPerFree*free && evictConfined(holders, held, free) {
 		return // the next round measures what that has freed
 	}
 	for len(holders) > 0 && held > heldPerFree*free {
@@ -186,17 +186,29 @@ func evict(holders []*holder, held, free int64) {
 	}
 }
 
-// evictConfined reports whether there was any such sandbox left to evict.
-func evictConfined(holders []*holder) (found bool) {
+// evictConfined ends confined sandboxes, largest first, until memory will no longer be short once they are gone.
+// It reports whether it ended any, or those on their way out are enough.
+func evictConfined(holders []*holder, held, free int64) (settled bool) {
+	sizes := map[*Sandbox]int64{}
 	for _, h := range holders {
 		for _, s := range h.sandboxes {
-			if s.confined.Load() && !s.Evicted() {
-				s.evict()
-				found = true
+			if !s.confined.Load() {
+				continue
+			}
+			if size := h.tree.version.held(s.path(memory, "")); s.Evicted() {
+				held, free = held-size, free+size
+			} else {
+				sizes[s] = size
 			}
 		}
 	}
-	return found
+	for _, s := range slices.SortedFunc(maps.Keys(sizes), func(a, b *Sandbox) int { return cmp.Compare(sizes[b], sizes[a]) }) {
+		if held > heldPerFree*free {
+			s.evict()
+			held, free, settled = held-sizes[s], free+sizes[s], true
+		}
+	}
+	return settled || held <= heldPerFree*free
 }
 
 func (s *Sandbox) evict() {

@@ -92,6 +92,17 @@ func TestWhoIsEvicted(t *testing.T) {
 		m.kills("")
 		m.start("large", 60)
 		m.kills("small50")
+		m.kills("small50")
+	})
+	t.Run("no more confined sandboxes than it takes, and nobody while those are on their way out", func(t *testing.T) {
+		m := newMachine(t)
+		m.start("small", 2, 90, 80)
+		for s := range m.tree.tenants["small"].sandboxes {
+			s.confined.Store(true)
+		}
+		m.start("large", 740)
+		m.kills("small90")
+		m.kills("small90")
 	})
 	t.Run("by weight", func(t *testing.T) {
 		m := newMachine(t)

@@ -87,3 +87,14 @@ func TestARunThatMayBeTheSenderIsConfinedToo(t *testing.T) {
 	run.Enter(false, func() { t.Error("it started twice") })
 	m.pass(time.Minute, nil)
 }
+
+func TestASenderThatComesBackWithReservationsIsNotKeptOut(t *testing.T) {
+	m := besideSleepers(75, 1)
+	m.queue[0].ticket.Receiving()
+	run, started := m.next(Offer{Command: 1}, 1, 3*time.Second), false
+	run.Leave()
+	run.Enter(true, func() { started = true })
+	if m.pass(3*time.Second, nil); !started {
+		t.Error("it waits for the memory of the run that waits for it")
+	}
+}
