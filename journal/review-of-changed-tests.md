@@ -18,7 +18,7 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | Three tests went with the old scheduler | `TestOnlyAFewWindowsOfRunsWaitForTheLeader` follows the one about the leader, with two windows for one. `TestHeavyRunsSentAtOnceRunAFewAtATime` follows the one about costs, for sandboxes only. A tenant that is ahead no longer keeps seats, so `TestATenantThatIsAheadWaitsASecondAtMostBesideAFlood` is **added** |
 | The test of killing queued runs waits for a sandbox, not for cores | **Kept,** and `TestKillReachesRunsThatWaitForCores` is **added** |
 | Screening may fetch 280 times, not 100 | Screening has since been deleted |
-| The audit lets a holder with `--reserve` be killed for two commits | **The product falls short.** The promise allows a kill only for a share. Holders of up to 64 files are now spared. For wider ones, `TestKnownAWideReserveIsKilledForTwoCommits` is **added** as an expected failure |
+| The audit lets a holder with `--reserve` be killed for two commits | **The product falls short.** The promise allows a kill only for a share. Holders of up to 64 files are now spared. For wider ones, `TestKnownAWideReserveIsKilledForTwoCommits` was **added** as an expected failure. They have [since been spared](bugs/wide-reserve-is-killed.md) too |
 | Two trials were shortened | The path cache's 200,000 steps are **restored.** The 95 ticks are **kept:** they cover the same seven pauses, which now have jitter |
 
 ## Changed since 0.4
@@ -34,6 +34,9 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `TestAFullCacheIsTrimmedForLaterCommandsOnly` | Its wait is **bounded** |
 | `rollout/apply-fails-on-an-old-worker`, `rollout/old-gateway-shows-half-of-kept-changes`, `bridge/folder-import-overwrites-the-winner`, `operator/lost-queue-shard-stops-every-run` | **As strict.** Each gained a case, and its earlier ones have the same steps and limits |
 | The ledger's `queue` helper, `TestWhereAllWaitAlikeNoneFloods` and the load model | **As strict.** They no longer set `WaitingUs`, which neither this leader nor 0.4's reads |
+| Five cases of `TestSharesOutrankReservations` ask that parked commits land, not that their holder is killed | **Kept, and tightened.** The promise allows a kill only for a share, and no other tenant lands in them. They are looser about time: three wait up to 11.5 s, not 1.5. Three did not say what became of the holder, and now ask that it is not killed. "A race for one file" now also asks that the holder is not passed |
+| `TestNoRunMayBeKilledForStoppingAFewCommits` | **Stricter.** It fails on the earlier audit |
+| `TestKnownSleepersThatNearlyFillTheMemoryKeepOutARunThatCannotBeRepeated` | **As strict.** Only its name changed, and its runs were never repeatable |
 | `searchtest.Versions` | **As strict.** It compiles a scan as stores do, and now passes on each file's version |
 | `operator/checked-review-import` | **As strict again.** Under `lines`, a second landing could be stopped by the merge and not by the marker. The added lines remove the change and require `already_done` of the import. The late `apply` has no such check |
 | `branch/agents-share-a-cgo-package` | **As strict on answers.** Only `runtime/cgo` may now be compiled again, because it includes system headers |
@@ -60,7 +63,3 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `TestOnlyACleanCheckIsAnsweredAheadOfTheLog` | `TestNothingIsAnsweredAheadOfTheLog` |
 | `TestNoSnapshotIsTakenBesideAnOlderWorker`, `TestNoOlderWorkerRestartsARunThatTookASnapshot` | Running beside workers older than 0.4. `TestNothingRunsBesideANodeThatIsTooOld` |
 | `TestKnownAHungHolderStopsAnotherTenant` | It is fixed. `TestAHungHolderYieldsThoughNothingElseLands` |
-
-## Still to do
-
-A wide `--reserve` has [since been spared](bugs/wide-reserve-is-killed.md), and the audit's exception deleted. The changes to `TestSharesOutrankReservations` need a second reader.
