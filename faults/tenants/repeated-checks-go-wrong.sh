@@ -8,8 +8,9 @@
 # Other cases: twice empty
 . "$(dirname "$0")/../lib.sh"
 up
+# shellcheck disable=SC2016 # the check expands it
 case ${CASE:-} in
-twice) own='cat f; branchyard counter add n 1' required='echo formatted >f' ;;
+twice) own='cat f; branchyard counter add n 1; branchyard message send box "saw $(cat f)"' required='echo formatted >f' ;;
 empty) own='test ! -s f && touch f' required='echo warning >f' ;;
 *) own='git diff --check HEAD~1 && date +%s%N >report' required='branchyard counter add n 1' ;;
 esac
@@ -22,6 +23,7 @@ if ! by apply work --tenant red --check "$own" >said 2>&1; then
 	[ "${CASE:-}" = empty ] || fail "every check passed, and the run failed"
 elif [ "${CASE:-}" = twice ]; then
 	[ "$(by counter get n)" = 1 ] || fail "one commit's check was counted twice"
+	[ "$(by run --tenant red -- branchyard message receive box 2>/dev/null)" = "saw formatted" ] || fail "the first pass's message landed"
 else
 	[ -z "$(by cat f)" ] || fail "a file landed on which the check fails"
 fi

@@ -709,7 +709,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A check passes when it is out of descriptors (open)](check-passes-out-of-descriptors.md) | checks | open |
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | partly fixed |
 | [A hard link makes its source newer (open)](hard-link-makes-its-source-newer.md) | times | open |
-| [A kept file shares a second with its edit (open)](kept-file-shares-a-second-with-its-edit.md) | times | open |
+| [A kept file shares a second with its edit](kept-file-shares-a-second-with-its-edit.md) | times | fixed |
 | [A caller's check undid the required one](own-check-undoes-the-required-one.md) | checks | fixed |
 | [Repeated checks go wrong (open)](repeated-checks-go-wrong.md) | checks | open |
 | [Asking for the index hid it](asking-for-the-index-hides-it.md) | git | fixed |

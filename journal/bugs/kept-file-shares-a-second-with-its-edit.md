@@ -1,4 +1,4 @@
-# A kept file shares a second with its edit (open)
+# A kept file shares a second with its edit
 
 **Who found it.** A tester of the fixes to times and checks, a model that wrote none of the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** [Kept files now move to the present](snapshot-shows-commits-in-one-second.md), so an edit in the run's first second leaves their whole second as it was.
 
-**Why it is open.** No fix has been tried. The earlier fix stays: any file that has just been written in `/tmp` behaves so, and the bug before it lasted as long as the snapshot.
+**Fix.** If any kept file has moved, the program starts in the next second. That costs such a run up to a second.
 
-**Test.** `faults/record/kept-file-shares-a-second-with-its-edit.sh`. It is marked `race`, since a busy machine may miss that second.
+**Test.** `faults/record/kept-file-shares-a-second-with-its-edit.sh`.

@@ -10,7 +10,8 @@
 
 **Cause.** Git counts as a look at every name, even a counter's. A check is repeated on top of its own effects. A file that it changed without reading bytes counts as only an output, though it saw the size and mode.
 
-**Why it is open.** No fix has been tried. Sparing the required check when it saw none of the changes would end the first, but would rest that check on a record which the third shows to have gaps.
-Repeating stays, since work that fails its check landed without it.
+**Fix.** Before a check runs again, its last pass's increments and sends are taken back. That ends the first two. What it appended or received stays.
 
-**Test.** `faults/tenants/repeated-checks-go-wrong.sh` and its cases `twice` and `empty` are expected to fail.
+**Still open.** The third. Counting a file whose bytes a check left alone as seen would also catch a log that it rewrote alike, and two checks that share a log would then fail the run.
+
+**Test.** `faults/tenants/repeated-checks-go-wrong.sh`, whose case `empty` is expected to fail.

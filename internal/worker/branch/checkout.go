@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // A Checkout shows the branch of a check as CI has a clone: the run's change is a commit, and only what the check
@@ -19,6 +20,8 @@ type Checkout struct {
 	// values has the digests of the run's other changes, and writes is the last revision of its files.
 	values map[string][sha256.Size]byte
 	writes uint64
+	// amounts has the mutations that are not the check's, each with its amount.
+	amounts map[*pb.Mutation]int64
 }
 
 // NewCheckout takes the changes that a branch has so far for a commit. It fetches nothing, and records no read.

@@ -136,15 +136,19 @@ func (b *Branch) CounterAdd(key string, amount int64) error {
 		if err := checkKey(key); err != nil || amount == 0 {
 			return err
 		}
-		if earlier := b.data.byName[counterKind+key]; len(earlier) > 0 {
-			last := earlier[len(earlier)-1]
-			if sum := last.Amount + amount; (sum > last.Amount) == (amount > 0) {
-				last.Amount = sum
-				return nil
-			}
-		}
-		return b.data.add(counterKind, &pb.Mutation{Op: pb.Mutation_ADD_COUNTER, Key: key, Amount: amount})
+		return b.data.addToCounter(key, amount)
 	})
+}
+
+func (d *data) addToCounter(key string, amount int64) error {
+	if earlier := d.byName[counterKind+key]; len(earlier) > 0 {
+		last := earlier[len(earlier)-1]
+		if sum := last.Amount + amount; (sum > last.Amount) == (amount > 0) {
+			last.Amount = sum
+			return nil
+		}
+	}
+	return d.add(counterKind, &pb.Mutation{Op: pb.Mutation_ADD_COUNTER, Key: key, Amount: amount})
 }
 
 // CounterGet implements agent.Calls.

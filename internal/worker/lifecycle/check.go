@@ -66,7 +66,7 @@ func (s *session) tryToLand(staged func()) error {
 			return s.submit(staged)
 		}
 		s.setAside()
-		if err := s.checkAndSubmit(s, &checking{due: checks}, staged); !errors.Is(err, errCheckAgain) {
+		if err := s.checkAndSubmit(s, &checking{due: checks, tallies: map[checkID]branch.Tally{}}, staged); !errors.Is(err, errCheckAgain) {
 			return err
 		}
 		if err := s.resumeAfterCheck(); err != nil {
@@ -90,6 +90,7 @@ func (s *session) checkAndSubmit(before *session, checks *checking, staged func(
 	defer before.watch.pause()()
 	first := checks.due[0]
 	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !first.own, checkedUnder: s.checkedUnder}
+	c.earlierTally = checks.tallies[first.id()]
 	c.ctx, c.stop = context.WithCancelCause(s.ctx)
 	defer c.stop(nil)
 	guard := c.guard()

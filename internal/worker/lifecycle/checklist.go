@@ -52,6 +52,7 @@ type checking struct {
 	due     []check
 	passed  []pass
 	results results
+	tallies map[checkID]branch.Tally
 }
 
 func ruleCheck(command string) check {
@@ -66,7 +67,14 @@ func requiredCheck(argv []string) check {
 func (c check) isRequired() bool { return !c.own && c.ofRule == "" }
 func (c check) isEmpty() bool    { return len(c.argv) == 0 }
 
-func (c check) is(other check) bool { return c.own == other.own && c.ofRule == other.ofRule }
+type checkID struct {
+	own    bool
+	ofRule string
+}
+
+func (c check) id() checkID { return checkID{c.own, c.ofRule} }
+
+func (c check) is(other check) bool { return c.id() == other.id() }
 
 // checksToRun returns the checks that the branch must pass, in order.
 func (s *session) checksToRun() ([]check, error) {
@@ -129,7 +137,7 @@ func (s *session) sealCheck(checks *checking) error {
 func (c *checking) pass(checkout *branch.Checkout) (outdated []check, err error) {
 	latest := pass{c.due[0], checkout.Sights(), c.results, results{}}
 	var changes []branch.Change
-	if len(c.passed) > 0 {
+	if c.tallies[latest.id()], err = checkout.Tally(); err == nil && len(c.passed) > 0 {
 		changes, err = checkout.Changes()
 	}
 	c.results = results{}

@@ -21,7 +21,9 @@ var _ agent.History = checkoutSocket{}
 // newCheckoutSocket must be called before the check has changed anything.
 func (s *session) newCheckoutSocket() (Socket, error) {
 	checkout, err := branch.NewCheckout(s.branch)
-	s.checkout = checkout
+	if s.checkout = checkout; err == nil {
+		err, s.earlierTally = checkout.Withdraw(s.earlierTally), nil
+	}
 	receipt := s.newReceipt()
 	commit := agent.Commit{
 		Version: s.branch.Origin() + 1, UnixNs: s.host.Clock.Now().UnixNano(),

@@ -182,6 +182,9 @@ func (s *session) resume(saved *pb.SavedRun) ([]*pb.Stale, error) {
 	if err == nil && len(stale) == 0 { // a dropped write may be all that it owes
 		err = s.branch.Inherit()
 	}
+	if err == nil {
+		err = s.awaitNextSecond(s.origin.scratchTimes)
+	}
 	s.start.stale = len(stale)+len(s.branch.Owed())+len(saved.Undelivered) > 0
 	return stale, err
 }

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -20,6 +21,22 @@ func (s *session) scratchTimes(scratch []byte) *branch.ScratchTimes {
 		return s.origin.scratchTimes.InPlace()
 	}
 	return &branch.ScratchTimes{Saved: timesIn(scratch)}
+}
+
+// awaitNextSecond keeps a program from editing a kept file in the second that it has moved to, which Python would miss.
+func (s *session) awaitNextSecond(times *branch.ScratchTimes) error {
+	const kernelTick = 10 * time.Millisecond // by which a file's time may trail the clock
+	var latest int64
+	for _, ns := range cmp.Or(times, &branch.ScratchTimes{}).Saved {
+		if moved := times.Loaded(ns); moved != ns {
+			latest = max(latest, moved)
+		}
+	}
+	wait := time.Unix(0, latest).Truncate(time.Second).Add(time.Second + kernelTick).Sub(s.host.Clock.Now())
+	if latest == 0 || wait <= 0 {
+		return nil
+	}
+	return s.machine.ScriptClock(s.ctx).Sleep(min(wait, time.Second+kernelTick))
 }
 
 // timesIn returns the times of a tar archive's entries. It returns none for anything else, or if holes make it larger.

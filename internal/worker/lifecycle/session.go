@@ -81,6 +81,8 @@ type session struct {
 	repairNews deliveries
 	finished   bool // the branch is sealed, and nothing of its work is left to repair
 
+	earlierTally branch.Tally // of the last pass of this session's check
+
 	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
 }
 
