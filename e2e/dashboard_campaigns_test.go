@@ -77,7 +77,7 @@ func TestDashboardTellsTheTruthOfRunsThatNeverStarted(t *testing.T) {
 	contains(t, b.visit("/runs"), "More live runs")
 	contains(t, b.visit("/runs?state=live&skip=1000"), "Some queued runs may be missing")
 	c.ok("campaign", "cancel", "flood")
-	eventually(t, "the last line has its receipt", func() bool { return strings.Contains(c.ok("runs"), "flood1099") })
+	contains(t, c.try("receipt", "--wait", "--json", "flood1099").stdout, api.ReasonCancelled)
 	b.visit("/")
 	b.await("#contended", "n\t1")
 	b.await("#recent", "loser")
