@@ -47,6 +47,9 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `TestATreeThatAnotherProgramOpensIsARead` | **Kept.** It is stricter about reads: `ls-tree` prints directories' ids, so the old test asked for a bug. It is looser about needless conflicts: `du .git` is gone, and now conflicts with every commit, as `git count-objects` and `/usr/bin/git show HEAD:FILE` do |
 | `TestSearchesPrintWhatTheRealProgramsDoOnTheMount` | **Kept.** It asked for an untracked file that git does not show. It expects the same output, and now has a file that must not show. No test had a hook's index, which [was wrong](bugs/grep-disturbs-a-running-git.md) |
 
+A tester of the fixes to stores read two more. `TestASmallStoreGetsTheShardsThatFit` is stricter than the expected failure that it replaces, since it asks for an exact layout, but it is told the true sizes.
+`store/slow-stores-waste-attempts` now varies the agents and not the store's speed. Its bound is the same, and it still fails.
+
 ## Tests of 0.4 whose names are gone
 
 | test | successor, or what was deleted |

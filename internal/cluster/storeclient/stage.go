@@ -45,18 +45,20 @@ type Upload struct {
 // with one proof for each shard. Staging the same uploads again is safe.
 // It waits for room, unless these bodies are what took it: until they are given up, nothing else can commit.
 func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
+	var filled filling
 	for len(uploads) > 0 {
 		r, err := c.placed(ctx)
 		if err != nil {
 			return nil, err
 		}
-		s := &staging{client: c, tenant: tenant, routes: r}
+		s := &staging{client: c, tenant: tenant, routes: r, filling: filled}
 		if err := s.plan(uploads); err != nil {
 			return nil, err
 		}
 		if proofs, err := s.run(ctx); !errors.Is(err, errMoved) {
 			return proofs, err
 		}
+		filled = s.filling
 	}
 	return nil, nil
 }
@@ -71,6 +73,7 @@ type staging struct {
 	transfers []transfer
 	inbox     *inbox[stageAnswer]
 	last      parcel // most stores are sent the same as the one before
+	filling   filling
 }
 
 // A cursor is the next piece to send of some uploads.
@@ -80,11 +83,11 @@ type cursor struct {
 	bytes  uint64 // before it
 }
 
-// A parcel is the request that covers some uploads from one cursor up to another.
+// A parcel has the pieces of some uploads from one cursor up to another.
 type parcel struct {
 	uploads  []*Upload
 	from, to cursor
-	request  *pb.StageRequest
+	pieces   []*pb.Piece
 }
 
 // A transfer is everything that goes to one store. It counts only if one incarnation synced all of it.
@@ -97,11 +100,11 @@ type transfer struct {
 	incarnation uint64
 	failure     error // set until the transfer goes on
 	// again has the starts of the parcels that failed. Sending only those lets a crowded store make progress.
-	again        []cursor
-	restarted    bool
-	overfilledAt time.Time // when the store began to answer ErrOverfills, or zero
-	backoff      failover.Backoff
-	retryAt      time.Time // zero until a tick has seen the failure
+	again      []cursor
+	restarted  bool
+	overfilled bool // the last answer was ErrOverfills
+	backoff    failover.Backoff
+	retryAt    time.Time // zero until a tick has seen the failure
 }
 
 type stageAnswer struct {
@@ -181,10 +184,8 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			if t.inFlight--; a.err == nil && t.incarnation != 0 && t.incarnation != a.incarnation {
 				a.err, t.restarted = errors.New("it restarted"), true
 			}
-			if !errors.Is(a.err, rpc.RemoteError(storeapi.ErrOverfills.Error())) {
-				t.overfilledAt = time.Time{}
-			} else if t.overfilledAt.IsZero() {
-				t.overfilledAt = runtime.Now()
+			if t.overfilled = errors.Is(a.err, rpc.RemoteError(storeapi.ErrOverfills.Error())); t.overfilled {
+				s.filling.noteFull(t.store.name, runtime.Now())
 			}
 			if t.incarnation = cmp.Or(a.incarnation, t.incarnation); a.err != nil {
 				t.again = append(t.again, a.from)
@@ -195,6 +196,7 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			} else {
 				t.backoff = failover.Backoff{}
 				t.store.wire.Health.Served()
+				s.filling.noteTaken(t.store.name, a.from.bytes)
 			}
 		}
 		awaited := s.lacking()
@@ -236,7 +238,7 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 func (s *staging) overfills(shard int) bool {
 	g, rest := s.routes.groups[shard], 0
 	for _, replica := range g.stores[:g.replicas] {
-		if at := s.transferTo(replica).overfilledAt; at.IsZero() || s.client.runtime.Since(at) < overfillPatience {
+		if at, full := s.filling.fullAt[replica.name]; !full || !s.transferTo(replica).overfilled || s.client.runtime.Since(at) < overfillPatience {
 			rest++
 		}
 	}
@@ -272,7 +274,8 @@ func (s *staging) send(number int) (err error) {
 		if t.inFlight++; from == t.next {
 			t.next = s.last.to
 		}
-		send(storeapi.Stage, t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
+		request := &pb.StageRequest{Tenant: s.tenant, Pieces: s.last.pieces, EarlierBytes: max(from.bytes, s.filling.taken[t.store.name])}
+		send(storeapi.Stage, t.store.wire, request, func(reply *pb.StageReply, err error) {
 			done()
 			in.put(stageAnswer{number, from, reply.GetIncarnation(), err}, err != nil)
 		})
@@ -294,7 +297,7 @@ func (s *staging) parcelOf(uploads []*Upload, from cursor) (parcel, error) {
 			next = cursor{upload: next.upload + 1, bytes: next.bytes}
 		}
 	}
-	return parcel{uploads, from, next, &pb.StageRequest{Tenant: s.tenant, Pieces: pieces, EarlierBytes: from.bytes}}, nil
+	return parcel{uploads, from, next, pieces}, nil
 }
 
 func (u *Upload) piece(number uint32) (*pb.Piece, error) {
