@@ -16,9 +16,9 @@ import (
 
 // Imports that need a check
 //
-// A file whose rule has a check may be rewritten only if the check passes on what lands, and a gateway has no sandbox.
-// So under a policy with checks, it reads an import before it has the run accepted. One that rewrites such a file goes
-// to a worker, as an apply that carries its changes. Any other goes on at the gateway, which never rewrites one itself.
+// A file whose rule has a check may be written only if the check passes on what lands, and a gateway has no sandbox.
+// So under a policy with checks, it reads an import before it has the run accepted. One that writes such a file goes
+// to a worker, as an apply that carries its changes. Any other goes on at the gateway, which never writes one itself.
 
 // An import that needs a check has at most this many bytes of changed files, and a commit's number of them.
 const checkedImportBytes = 128 << 20
@@ -41,14 +41,14 @@ type readAhead struct {
 
 func (r *readAhead) discard() { discard(slices.Concat(r.parts...)) }
 
-func rewrites(m *pb.Mutation) bool { return m.Op == pb.Mutation_PUT_FILE && !m.Creates }
+func writesFile(m *pb.Mutation) bool { return m.Op == pb.Mutation_PUT_FILE }
 
-func rewritesChecked(rules *policy.Policy, m *pb.Mutation) bool {
-	return rewrites(m) && rules.Lookup(m.Key).Check != ""
+func writesChecked(rules *policy.Policy, m *pb.Mutation) bool {
+	return writesFile(m) && rules.Lookup(m.Key).Check != ""
 }
 
 func uncheckable(path string) error {
-	return fmt.Errorf("%w: the import rewrites %q, whose rule has a check, and so may change at most %d files of %d MiB in all; "+
+	return fmt.Errorf("%w: the import writes %q, whose rule has a check, and so may change at most %d files of %d MiB in all; "+
 		"import the rest first, or try again if the policy has just changed", limits.ErrExceeded, path, limits.CommitPaths, checkedImportBytes>>20)
 }
 
@@ -82,7 +82,7 @@ func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.Import
 			return early, nil
 		}
 	}
-	early.needsCheck = slices.ContainsFunc(early.mutations, func(m *pb.Mutation) bool { return rewritesChecked(rules, m) })
+	early.needsCheck = slices.ContainsFunc(early.mutations, func(m *pb.Mutation) bool { return writesChecked(rules, m) })
 	return early, nil
 }
 

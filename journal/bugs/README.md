@@ -795,6 +795,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | partly fixed |
 | [A restored snapshot lands an ignored file (open)](restored-snapshot-differs.md) | operator | open |
 | [A restored snapshot cannot be applied (open)](restored-snapshot-cannot-be-applied.md) | operator | open |
-| [A new or deleted file skips its rule's check (open)](new-file-skips-rule-check.md) | rules | open |
+| [A new or deleted file skips its rule's check (open)](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
 | [JSON with a byte order mark and a bare CR stopped merging](marked-json-with-cr-is-refused.md) | rules | fixed |
 | [A dashboard test expected cancelled runs to end in order](dashboard-test-expects-an-order.md) | other | fixed |

@@ -1,4 +1,4 @@
-# A new or deleted file skips its rule's check (open)
+# A new or deleted file skips its rule's check (fixed for new files)
 
 **Who found it.** A tester of the operator's tools, a model that wrote none of the code.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `entry.rewritten` and the gateway's `rewrites` ask for a file both before and after. `docs/merging.md` says in one place that a check runs when a file is rewritten, and in another that it must pass before a change lands. Release 0.4 said both too, and the stronger stands.
 
-**Fix.** None was tried. Runs, imports and the judging of projects must change together. An import that needs a check is limited to 128 MiB, so a larger first import under such a policy would be refused until that limit goes.
+**Fix.** Every file that a branch or an import writes gets its rule's check, whether or not it was there before. So no content reaches such a path unchecked, even by a deletion and then a creation, or by a rename. An import that writes any file now depends on the policy. One that needs a check is limited to 128 MiB, so a larger first import under such a policy is refused, and the changelog says to set the policy afterwards. A restore sets it last already.
 
-**Test.** `faults/rules/new-file-skips-rule-check.sh`, whose two cases are expected to fail.
+**Left open.** A deletion runs no check. Most checks read their file, so running one would make the file impossible to delete, and would stop a revert of the run that made it. That was decided from reading, and not tried.
+
+**Test.** `faults/rules/new-file-skips-rule-check.sh`: a run, a rename, an import and a revert. Its case `delete` is expected to fail.

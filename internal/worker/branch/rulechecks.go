@@ -9,12 +9,12 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// RuleChecks returns the checks that the policy names for the files that the branch rewrote, sorted.
+// RuleChecks returns the checks that the policy names for the files that the branch wrote, sorted.
 func (b *Branch) RuleChecks() ([]string, error) {
 	return b.ruleChecks(func(string) bool { return true })
 }
 
-// RuleChecks returns those for the files that the check itself has rewritten, and whether it has changed any file.
+// RuleChecks returns those for the files that the check itself has written, and whether it has changed any file.
 func (c *Checkout) RuleChecks() (checks []string, changed bool, err error) {
 	files, err := c.ChangedFiles()
 	if err != nil {
@@ -46,19 +46,19 @@ func (b *Branch) ruleChecks(counts func(path string) bool) ([]string, error) {
 	return slices.Compact(checks), nil
 }
 
-// LacksRuleChecks reports whether the branch rewrote a file whose rule has a check, though it was told that none would run.
+// LacksRuleChecks reports whether the branch wrote a file whose rule has a check, though it was told that none would run.
 func (b *Branch) LacksRuleChecks() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return !b.options.RunsChecks && slices.ContainsFunc(b.entries, func(e *entry) bool {
-		return e.rewritten() && b.guess(e.path).Check != ""
+		return e.written() && b.guess(e.path).Check != ""
 	})
 }
 
-func (e *entry) rewritten() bool { return e.changed && e.file != nil && e.wasFile() }
+func (e *entry) written() bool { return e.changed && e.file != nil }
 
 func (b *Branch) hasRuleCheck(e *entry) bool {
-	return e.rewritten() && b.guess(e.path).Rule.Checked
+	return e.written() && b.guess(e.path).Rule.Checked
 }
 
 // RuleOf returns what the policy says about a file. Nothing may be merged on its word.
@@ -68,7 +68,7 @@ func (b *Branch) RuleOf(path string) policy.Match {
 	return b.guess(path)
 }
 
-// MergedUnder returns the rewritten files that have this check, and whose changes have been merged with another run's.
+// MergedUnder returns the written files that have this check, and whose changes have been merged with another run's.
 func (b *Branch) MergedUnder(check string) (stale []*pb.Stale) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
