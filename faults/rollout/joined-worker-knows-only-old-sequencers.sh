@@ -1,9 +1,9 @@
 #!/bin/bash
 # A worker has joined, its token is revoked, and the sequencers are replaced while it serves. When it starts again it should come up.
-# It calls the sequencers that are gone for ever instead, and neither serves nor exits.
+# In the case "down", they are replaced while it is stopped. It then calls those that are gone for ever, and neither serves nor exits.
 # Breaks: docs/operations.md, "that worker can start again with the same token and data folder".
-# Cause (read): cli/operate/join.go, admission, starts it with the sequencers of its last join.
-# Repeats: 3 of 3. CONTROL=1 leaves out the revocation.
+# CONTROL=1 leaves out the revocation.
+# Other cases: down
 . "$(dirname "$0")/../lib.sh"
 up
 token=$(by node token) || exit 2
@@ -20,10 +20,13 @@ comes_up() {
 }
 comes_up first.log 100 || exit 2
 [ -n "${CONTROL:-}" ] || must by node revoke "$token"
+[ "${CASE:-}" != down ] || { kill -KILL "$MOCK"; wait "$MOCK"; }
 must by node add sequencer
 must by node remove sequencer-1
 land true
-kill -KILL "$MOCK"; wait "$MOCK"
+sequencer=$(by status --json | jq -r '.nodes[] | select(.role == "sequencer").address')
+[ "${CASE:-}" = down ] || for _ in $(seq 200); do grep -qsF "$sequencer" joined/SEQUENCERS && break; sleep 0.1; done
+[ "${CASE:-}" = down ] || { kill -KILL "$MOCK"; wait "$MOCK"; }
 comes_up second.log 20; came=$?
 kill -KILL "$MOCK"; wait "$MOCK"; MOCK=
 [ $came = 0 ] || fail "the worker did not come up again: $(tail -1 second.log)"

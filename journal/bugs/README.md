@@ -696,7 +696,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A gateway could not be removed though another had its requests](remove-waits-for-copies-that-were-made.md) | memory | fixed |
 | [A paged `cat` lost its transfer](paged-cat-loses-its-transfer.md) | memory | fixed |
 | [A gateway that stops drops requests that no other has room for](stopped-gateway-drops-uncopied-requests.md) | memory | open |
-| [A joined worker with a revoked token knows only its first sequencers](joined-worker-knows-only-old-sequencers.md) | keys | open |
+| [A joined worker with a revoked token knows only its first sequencers](joined-worker-knows-only-old-sequencers.md) | keys | fixed in part |
 | [A lost shard let a queued id start early](lost-shard-lets-a-queued-id-start.md) | queue | fixed |
 | [An old program's import replaced a later commit](old-import-replaces-the-winner.md) | upgrade | fixed |
 | [A check failed for stopping its own git](check-fails-for-stopping-git.md) | checks | fixed |
@@ -795,6 +795,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | partly fixed |
 | [A restored snapshot lands an ignored file (open)](restored-snapshot-differs.md) | operator | open |
 | [A restored snapshot cannot be applied (open)](restored-snapshot-cannot-be-applied.md) | operator | open |
-| [A new or deleted file skips its rule's check (open)](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
+| [A new or deleted file skips its rule's check](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
 | [JSON with a byte order mark and a bare CR stopped merging](marked-json-with-cr-is-refused.md) | rules | fixed |
 | [A dashboard test expected cancelled runs to end in order](dashboard-test-expects-an-order.md) | other | fixed |

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -45,11 +44,13 @@ type Node struct {
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
 
-	trust        *trust
-	trustChanged chan struct{}
-	config       atomic.Pointer[pb.Config] // the last that SetConfig was given
-	unsigned     atomic.Bool               // no sequencer signed the last handshake
-	signedAt     atomic.Pointer[time.Time]
+	trust         *trust
+	trustChanged  chan struct{}
+	config        atomic.Pointer[pb.Config] // the last that SetConfig was given
+	configChanged chan struct{}
+	remembered    []string    // the sequencers that a joined worker knew when it last ran
+	unsigned      atomic.Bool // no sequencer signed the last handshake
+	signedAt      atomic.Pointer[time.Time]
 
 	tls       *tls.Config
 	lock      *os.File
@@ -80,7 +81,7 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 		return nil, err
 	}
 	n := &Node{
-		Generation: settings.Credentials.Generation(), trust: trusted, trustChanged: make(chan struct{}, 1),
+		Generation: settings.Credentials.Generation(), trust: trusted, trustChanged: make(chan struct{}, 1), configChanged: make(chan struct{}, 1),
 		Name: settings.Name, Role: settings.Role, Dir: dir, Incarnation: NewIncarnation(), Settings: settings,
 		Server: rpc.NewServer(config), Peers: rpc.NewPool(trusted.forDialling(config), settings.Routes),
 		HTTP: http.NewServeMux(), Metrics: prometheus.NewRegistry(), Log: log.With("node", settings.Name), tls: config, lock: lock,
@@ -95,20 +96,11 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 		signHandshake.Handle(n.Server, n.serveHandshake)
 	}
 	go n.keepTrust()
+	if settings.Joined {
+		n.remembered = loadSequencers(dir)
+		go n.keepSequencers()
+	}
 	return n, nil
-}
-
-// Sequencers returns the addresses of those in the node's settings, and of any that have joined since.
-func (n *Node) Sequencers(config *pb.Config) (addresses []string) {
-	for _, member := range n.Settings.Sequencers {
-		addresses = append(addresses, member.Address)
-	}
-	for _, known := range config.GetNodes() {
-		if known.Role == identity.Sequencer && !slices.Contains(addresses, known.Address) {
-			addresses = append(addresses, known.Address)
-		}
-	}
-	return addresses
 }
 
 // NewIncarnation returns a random number that is not zero.

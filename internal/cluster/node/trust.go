@@ -75,6 +75,10 @@ func (t *trust) forDialling(config *tls.Config) *tls.Config {
 // SetConfig takes a configuration's sequencers, and its trust unless the node has a newer one. One goroutine calls it.
 func (n *Node) SetConfig(config *pb.Config) {
 	n.config.Store(config)
+	select {
+	case n.configChanged <- struct{}{}:
+	default:
+	}
 	if names := outdated(config); !slices.Equal(names, *n.trust.outdated.Swap(&names)) {
 		n.judgePeers()
 	}
