@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A hard link to an imported file makes that newer than the rest of its import, so make builds what was up to date.
-# A link should leave its source's time alone. Cause (read): worker/branch/times.go, shareTime. CONTROL=1 copies.
+# A link should leave its source's time alone. CONTROL=1 copies.
 . "$(dirname "$0")/../lib.sh"
 up
 mkdir files; echo 1 >files/source; echo 2 >files/output; touch -d 2020-01-01 files/*

@@ -707,11 +707,11 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Named files in a cache kept a small disk full](cache-keeps-a-small-disk-full.md) | sandbox | partly fixed |
 | [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
 | [A check passes when it is out of descriptors (open)](check-passes-out-of-descriptors.md) | checks | open |
-| [A hard link repeated a time](hard-link-repeats-a-time.md) | times | partly fixed |
-| [A hard link makes its source newer (open)](hard-link-makes-its-source-newer.md) | times | open |
+| [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
+| [A hard link made its source newer](hard-link-makes-its-source-newer.md) | times | fixed |
 | [A kept file shares a second with its edit](kept-file-shares-a-second-with-its-edit.md) | times | fixed |
 | [A caller's check undid the required one](own-check-undoes-the-required-one.md) | checks | fixed |
-| [Repeated checks go wrong (open)](repeated-checks-go-wrong.md) | checks | open |
+| [Repeated checks went wrong](repeated-checks-go-wrong.md) | checks | fixed |
 | [Asking for the index hid it](asking-for-the-index-hides-it.md) | git | fixed |
 | [A run was killed for a disk that something else filled](innocent-run-killed-for-space.md) | sandbox | fixed |
 | [`bind` failed with `EINTR`](bind-fails-with-eintr.md) | sandbox | fixed |

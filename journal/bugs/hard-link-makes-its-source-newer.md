@@ -1,12 +1,13 @@
-# A hard link makes its source newer (open)
+# A hard link made its source newer
 
 **Who found it.** A tester of the fixes to times and checks, a model that wrote none of the code.
 
-**How it shows.** After `ln source backup`, `make` builds an output that came in the same import, and fails if the generator is not installed.
+**How it showed.** After `ln source backup`, `make` built an output that came in the same import, and failed if the generator was not installed.
 
-**Cause.** [A linked file now takes the time of a renamed one](hard-link-repeats-a-time.md), a nanosecond past the rest of its import.
+**Cause.** The first fix of [a repeated time](hard-link-repeats-a-time.md) put every linked file a nanosecond past the rest of its import.
 
-**Why it is open.** Moving it only when the new name had a file was rejected on paper: `ln -f` links to a temporary name and then renames that.
-The earlier fix stays, since a missed build is worse than a needless one.
+**Fix.** A link moves its source only if the new name may have shown that time already. `ln -f` links to a temporary name and renames that, so the mount asks again after a rename.
 
-**Test.** `faults/mount/hard-link-makes-its-source-newer.sh` is expected to fail.
+**What is left.** One inode has one time. So the source still moves if it is linked to a path that had another file of its import, or once `retain` has dropped that version. A missed build would be worse than that needless one.
+
+**Test.** `faults/mount/hard-link-makes-its-source-newer.sh` and `faults/mount/hard-links-keep-times-apart.sh`.

@@ -6,9 +6,11 @@
 
 **Cause.** A link took its source's stored time as it was.
 
-**Fix.** Both names get the odd time of a renamed file, which no commit stores.
+**Fix.** After each link, and each rename of a linked file, the branch asks whether a new name may have shown that time with other content.
+It may have if it held a file of the source's commit, which a lookup at that version tells, or if this worker remembers another file there. All the names then move a nanosecond or two, to a time that none has shown.
+It costs a lookup for each link to a committed file.
 
-**What is left.** Links to two files of one import still share that time. Timing a link as a write would end that, but the names share an inode, so the source would move too.
-A stale output would then look new once it had been linked, which is worse.
+**What failed.** Giving every linked file the odd time of a renamed one left links to two files of one import alike, and [moved sources for no reason](hard-link-makes-its-source-newer.md).
+Timing a link as a write would move the source too, since the names share an inode. A stale output would then look new once it had been linked.
 
-**Test.** `faults/mount/hard-link-repeats-a-time.sh`. Its case `twice` is expected to fail.
+**Test.** `faults/mount/hard-link-repeats-a-time.sh` and `faults/mount/hard-links-keep-times-apart.sh`.

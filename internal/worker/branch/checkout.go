@@ -98,8 +98,10 @@ func (c *Checkout) ChangedFiles() ([]string, error) {
 			return c.branch.differsFromSnapshot(e, scratch)
 		case committed == nil || e.file == nil:
 			return committed != e.file, nil
+		case committed.mode != e.file.mode:
+			return true, nil
 		}
-		same, err := c.sameFile(committed, e.file)
+		same, err := c.sameBytes(committed, e.file)
 		return !same, err
 	})
 }
@@ -123,10 +125,10 @@ func (c *Checkout) ChangedFile(path string) (before, after agent.Side, err error
 	return before, after, err
 }
 
-// sameFile compares modes and bytes. It does not fetch an origin that the two share.
-func (c *Checkout) sameFile(committed, now *file) (bool, error) {
+// sameBytes does not fetch an origin that the two files share.
+func (c *Checkout) sameBytes(committed, now *file) (bool, error) {
 	size := now.size()
-	if committed.mode != now.mode || committed.size() != size {
+	if committed.size() != size {
 		return false, nil
 	}
 	var offset int64

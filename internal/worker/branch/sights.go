@@ -41,14 +41,14 @@ type Change struct {
 	Name string
 	// Result is a digest of what it left there.
 	Result [sha256.Size]byte
-	// isEdit says that a file was there before, and is still.
-	isEdit bool
+	// isEdit says that a file was there before, and is still. isChmod says that it has another mode now.
+	isEdit, isChmod bool
 }
 
 // Include reports whether the check might have ended otherwise, had it come after a change.
 func (s Sights) Include(change Change) bool {
 	if change.isEdit {
-		return s.all || s.names[maphash.String(sightSeed, change.Name)]
+		return s.all || s.names[maphash.String(sightSeed, change.Name)] || change.isChmod && s.has(change.Name)
 	}
 	key, isContext := strings.CutPrefix(change.Name, contextKind)
 	for ; isContext && key != ""; key = keys.Parent(key) {
@@ -65,18 +65,47 @@ func (s Sights) Include(change Change) bool {
 }
 
 // Sights returns those of a check that has ended.
-func (c *Checkout) Sights() Sights {
+func (c *Checkout) Sights() (sights Sights, err error) {
 	b := c.branch
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	sights := b.sights
-	b.sights = Sights{}
-	for _, e := range b.entries {
-		if f := e.file; e.changed && f != nil && f.revision > c.writes && f.draft == nil && !e.contentRead {
-			sights.names[maphash.String(sightSeed, e.path)] = false // it is only an output
+	err = b.do(nil, "list the changes in", ".", func() error {
+		sights, b.sights = b.sights, Sights{}
+		for _, e := range b.entries {
+			f := e.file
+			if !e.changed || f == nil || f.revision <= c.writes || f.draft != nil || e.contentRead {
+				continue
+			}
+			// A file that it left as it found it may have decided the verdict, by its size.
+			if kept, err := c.keptBytes(e); err != nil {
+				return err
+			} else if !kept {
+				sights.names[maphash.String(sightSeed, e.path)] = false // it is only an output
+			}
 		}
+		return nil
+	})
+	return sights, err
+}
+
+// keptBytes reports whether a file has the bytes that the check found at its path. It found none where no file was.
+func (c *Checkout) keptBytes(e *entry) (bool, error) {
+	switch committed, found := c.committed[e.path]; {
+	case committed != nil:
+		return c.sameBytes(committed, e.file)
+	case !found && e.wasFile():
+		return c.branch.sameContent(e.file, c.branch.originOf(e))
 	}
-	return sights
+	return e.file.size() == 0, nil
+}
+
+// modeBefore returns that of the file which the check found at a path, or zero.
+func (c *Checkout) modeBefore(e *entry) uint32 {
+	switch committed, found := c.committed[e.path]; {
+	case committed != nil:
+		return committed.mode
+	case !found && e.wasFile():
+		return e.base.Mode
+	}
+	return 0
 }
 
 // Changes returns all that the check itself has changed.
@@ -93,8 +122,9 @@ func (c *Checkout) Changes() (changes []Change, err error) {
 			if err != nil {
 				return err
 			}
-			committed, found := c.committed[path]
-			changes = append(changes, Change{path, result, e.file != nil && (committed != nil || !found && e.wasFile())})
+			mode := c.modeBefore(e)
+			isEdit := e.file != nil && mode != 0
+			changes = append(changes, Change{path, result, isEdit, isEdit && e.file.mode != mode})
 		}
 		for name, result := range b.data.digests() {
 			if c.values[name] != result {

@@ -139,15 +139,9 @@ func (b *Branch) keepTimes(sources, targets []*entry) bool {
 	return all
 }
 
-// shareTime gives a hard link its source's time. A committed source takes the time of a renamed file first, since the
-// file that was at the new name may have come in the same import.
+// shareTime gives a hard link its source's time.
 func (b *Branch) shareTime(source, link *file) {
-	ns := b.placeOf(source)
-	if source.writtenNs == 0 {
-		ns = b.times.Renamed(ns)
-		source.entry.shownNs = ns
-	}
-	link.writtenNs, link.ownTime, link.mtimeNs = ns, source.ownTime, source.mtimeNs
+	link.writtenNs, link.ownTime, link.mtimeNs = b.placeOf(source), source.ownTime, source.mtimeNs
 	b.nextTime() // so that neither moves on without the other
 }
 

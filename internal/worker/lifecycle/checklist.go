@@ -135,7 +135,11 @@ func (s *session) sealCheck(checks *checking) error {
 
 // pass takes the checkout on which the first due check has passed. It returns the earlier ones that saw what that changed.
 func (c *checking) pass(checkout *branch.Checkout) (outdated []check, err error) {
-	latest := pass{c.due[0], checkout.Sights(), c.results, results{}}
+	sights, err := checkout.Sights()
+	if err != nil {
+		return nil, err
+	}
+	latest := pass{c.due[0], sights, c.results, results{}}
 	var changes []branch.Change
 	if c.tallies[latest.id()], err = checkout.Tally(); err == nil && len(c.passed) > 0 {
 		changes, err = checkout.Changes()

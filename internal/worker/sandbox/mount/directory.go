@@ -146,6 +146,7 @@ func (m *Mount) Rename(_ <-chan struct{}, in *fuse.RenameIn, fromName, toName st
 			return err
 		}
 		for _, file := range m.nodes.move(from.node, fromName, to.node, toName) {
+			m.retime(file, keys.Child(to.path, toName))
 			m.kernel.dropAttributes(file) // its time may have changed with its path
 		}
 		m.nodes.touch(from.node)

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
@@ -44,9 +45,22 @@ func (m *Mount) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.
 		}
 		m.nodes.link(dir.node, name, source.node)
 		m.nodes.touch(dir.node)
+		if ns, moved := m.retime(source.node, path); moved {
+			info.MtimeNs = ns
+		}
 		*out = m.entry(source.node, path, info)
 		return nil
 	})
+}
+
+// retime lets the branch move the time of a node that has several names, once it has got those at or under a path.
+func (m *Mount) retime(n *node, top string) (ns int64, moved bool) {
+	if m.nodes.links(n) == 1 {
+		return 0, false
+	}
+	names := append([]string{m.nodes.path(n)}, m.nodes.otherPaths(n)...)
+	placed := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !access.Within(name, top) })
+	return m.fs.RetimeLinks(names, placed)
 }
 
 // atEachName makes a change at the request's path, and then at its node's other names.
