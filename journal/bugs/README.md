@@ -798,3 +798,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A new or deleted file skips its rule's check](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
 | [JSON with a byte order mark and a bare CR stopped merging](marked-json-with-cr-is-refused.md) | rules | fixed |
 | [A dashboard test expected cancelled runs to end in order](dashboard-test-expects-an-order.md) | other | fixed |
+| [A changelog's new subsection left its release](changelog-section-leaves-its-release.md) | merges | fixed |
+| [A merge tore a changelog's heading from its underline](changelog-heading-is-torn-from-its-underline.md) | merges | fixed |

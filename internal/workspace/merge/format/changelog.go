@@ -40,6 +40,7 @@ func sectionRank(level int) string {
 var (
 	bullet        = lazy.Regexp(`^\s*([-*+•]|\d{1,3}[.)])(\s|$)`)
 	hashes        = lazy.Regexp(`^#{1,6}`)
+	deepStars     = lazy.Regexp(`^\*{3,} `)
 	label         = lazy.Regexp(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
 	group         = lazy.Regexp(`^\[[^\]]+\]\s*$`)
 	markedTitle   = lazy.Regexp(`^(#{1,6}|={2,6})\s`)
@@ -47,6 +48,7 @@ var (
 	releaseStart  = lazy.Regexp(`(?i)^\W*((version|release)\s+)?(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
 	fence         = lazy.Regexp("^(```+)[^`]*$|^(~~~+)[^~]*$")
 	releaseTitle  = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
+	fileTitle     = lazy.Regexp(`(?i)^\D*\b(release|version) (notes|history|log)\W*$`)
 	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
 	sentence      = lazy.Regexp(`\pL[.!]\s*$`)
 	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
@@ -63,6 +65,8 @@ type section struct {
 	title  string
 	// previous is the title of the heading before it.
 	previous string
+	// enclosed has the titles that look like releases, and that their markup puts under this release.
+	enclosed []string
 	// alike lists the sections among its children by their keys, since two may be equal.
 	alike map[string][]*section
 }
@@ -77,6 +81,8 @@ type changelogParser struct {
 	marked []*section
 	// outline says that headings start with stars, as in a GNU NEWS file.
 	outline bool
+	// underlines has the unusual characters that underline headings, in the order of their first use.
+	underlines string
 	// unclosed has the first byte of each kind of block that was found to have no end.
 	unclosed [256]bool
 }
@@ -110,6 +116,10 @@ func parseChangelog(text string, start int) (*Node, error) {
 	}
 	p.orderReleases()
 	p.tellApart()
+	for _, release := range p.releases {
+		// To add such a title is to replace the release, on all of whose headings its place depends.
+		release.Key = strings.Join(append([]string{release.Key}, release.enclosed...), "\nover ")
+	}
 	return root.Node, nil
 }
 
@@ -184,6 +194,9 @@ func (p *changelogParser) openSection(first, last line, markup, level int) {
 		}
 		for _, above := range p.marked {
 			node.Key += fmt.Sprintf("\nunder %.80s", above.title)
+			if above != p.sections[1] || !fileTitle().MatchString(above.title) {
+				above.enclosed = append(above.enclosed, fmt.Sprintf("%.80s", title))
+			}
 		}
 		p.releases, p.marked = append(p.releases, s), append(p.marked, s)
 	}
@@ -203,7 +216,15 @@ func (p *changelogParser) underlineLevel(i int) int {
 	if len(text) < 3 || strings.Trim(text, text[:1]) != "" {
 		return 0
 	}
-	return strings.IndexByte("=-~^", text[0]) + 1
+	// reStructuredText allows any punctuation, and a backtick is left to Markdown's fences.
+	const usual, others = "=-~^", "!\"#$%&'()*+,./:;<>?@[\\]_{|}"
+	if strings.Contains(others, text[:1]) {
+		if !strings.Contains(p.underlines, text[:1]) {
+			p.underlines += text[:1]
+		}
+		return min(len(usual)+1+strings.Index(p.underlines, text[:1]), labelLevel-1)
+	}
+	return strings.Index(usual, text[:1]) + 1
 }
 
 // heading returns how many lines the heading at i takes, or 0 if there is none, the level of its markup, and its own.
@@ -213,6 +234,8 @@ func (p *changelogParser) heading(i int) (count, markup, level int) {
 	switch {
 	case p.outline && strings.HasPrefix(l.text, "* ") && releaseTitle().MatchString(title):
 		return 1, 1, releaseLevel
+	case p.outline && i > 0 && p.lines[i-1].blank() && deepStars().MatchString(l.text):
+		return 1, textLevel, min(textLevel+strings.IndexByte(l.text, ' ')-len("**"), deepestLevel)
 	case l.blank() || bullet().MatchString(title) || p.blockEnd(i) > i:
 		return 0, 0, 0
 	case p.isOverline(i):

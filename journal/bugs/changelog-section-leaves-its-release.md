@@ -1,0 +1,11 @@
+# A changelog's new subsection left its release
+
+**Who found it.** A tester of the clients, a model that wrote none of the code.
+
+**How it showed.** A run added "### Python 3.8 is dropped" under "Unreleased" while a rival released. It merged, and landed above every release.
+
+**Cause.** A title with a number or a word such as "dev" is taken for a release, and so a child of the root. An old one had its enclosing release in its key, but a new one depended on nothing.
+
+**Fix.** A release has such titles in its own key, so to add one replaces it, and conflicts with any other change to it. The first form of this made any two new releases conflict under the title "Release notes", so a file's own title is left out.
+
+**Test.** `faults/rules/changelog-section-leaves-its-release.sh`.
