@@ -64,7 +64,8 @@ type gateway struct {
 	ownRuns    sync.RWMutex // each holds it shared
 }
 
-// Serve runs a gateway until stop ends. It then begins no run of its own, and returns once those under way have ended.
+// Serve runs a gateway until stop ends. It then begins no run of its own, and returns once those under way have ended
+// and it has handed over its requests.
 func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
@@ -106,6 +107,13 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 		return err
 	}
 
+	finished := make(chan struct{})
+	context.AfterFunc(stop, func() {
+		defer close(finished)
+		g.link.Leave() // others then take over its queues
+		g.finishOwnRuns()
+		g.handOverBeforeExit()
+	})
 	var previous *pb.Config
 	for {
 		changed, config := g.link.Changed(), g.link.Config()
@@ -121,10 +129,7 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 		}
 		select {
 		case <-changed:
-		case <-stop.Done():
-			g.link.Leave() // others then take over its queues
-			g.finishOwnRuns()
-			g.handOverAll(g.keepers())
+		case <-finished:
 			return nil
 		}
 	}

@@ -22,6 +22,7 @@ type use int
 
 const (
 	forCopies     use = iota // other gateways' requests, which count as requests too
+	forLastCopies            // those that do not fit there, from a gateway that is going
 	forRequests              // from their first byte until they are answered
 	forStreams               // the latest message from a client that sends many. Requests last too long to share with these
 	forTransfers             // transferBytes each
@@ -44,7 +45,7 @@ type pools [uses]*budget.Pool
 // newPools leaves room for the copies that decoding, encoding and compressing make.
 func newPools(memory int64) *pools {
 	return &pools{
-		forCopies: budget.New(memory / 8), forRequests: budget.New(memory / 8),
+		forCopies: budget.New(memory / 8), forLastCopies: budget.New(memory / 8), forRequests: budget.New(memory / 8),
 		forStreams: budget.New(memory / 16), forTransfers: budget.New(memory / 4),
 		forReads: budget.New(memory / 32), forLargeReads: budget.New(memory / 16), forAnswers: budget.New(memory / 32),
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -25,8 +26,9 @@ type keptRequest struct {
 	request  *pb.Execute
 	placedOn string        // the address of the worker that was given it, if that is known
 	copyAt   atomic.Uint64 // the incarnation of another gateway that has the request, or 0
-	// copyBytes is what it has of the pool for copies, if it came from another gateway.
+	// copyBytes is what it has of copyPool, if it came from another gateway.
 	copyBytes int64
+	copyPool  use
 }
 
 // A safety is how well a copy at one gateway guards against the loss of another. Higher is better.
@@ -85,24 +87,31 @@ func saferThan(incarnation uint64, keepers []keeper) []keeper {
 	return keepers
 }
 
-// giveCopy gives a request to the first of the keepers that takes it, and reports whether one did.
-// It passes over those that have failed to take one, and been silent since.
-func (g *gateway) giveCopy(kept *keptRequest, keepers []keeper) bool {
-	return slices.ContainsFunc(keepers, func(to keeper) bool {
+var errNoKeeper = errors.New("no other gateway took the request")
+
+// giveCopy gives a request to the first of the keepers that takes it. alsoKeptBy is zero if this gateway is going.
+// It passes over those that have failed to take one, and been silent since. If any lacked room, that is the error.
+func (g *gateway) giveCopy(kept *keptRequest, keepers []keeper, alsoKeptBy uint64) error {
+	failed := errNoKeeper
+	for _, to := range keepers {
 		client := g.node.Peers.To(to.Address)
 		if client.Health.Suspected() && client.Silent() {
-			return false
+			continue
 		}
 		request := dispatch.Kept(kept.request)
-		request.AlsoKeptBy, request.PlacedOn = g.link.Heard().Incarnation, kept.placedOn
+		request.AlsoKeptBy, request.PlacedOn = alsoKeptBy, kept.placedOn
 		if _, err := handOver.Call(g.lifetime, client, request); err != nil {
 			client.Health.Failed(time.Now())
-			return false
+			if errors.Is(err, errNoRoomForCopy) {
+				failed = errNoRoomForCopy
+			}
+			continue
 		}
 		client.Health.Recovered()
 		kept.copyAt.Store(to.Incarnation)
-		return true
-	})
+		return nil
+	}
+	return failed
 }
 
 // tendCopies gives out each request whose second copy was never made, is going with its gateway, or could be safer.
@@ -118,34 +127,45 @@ func (g *gateway) tendCopies() {
 				continue
 			}
 			owner, size := kept.request.Owner(), kept.request.SizeVT()
-			if failed, found := untaken[owner]; (!found || size <= failed/2) && !g.giveCopy(kept, safer) {
+			if failed, found := untaken[owner]; (!found || size <= failed/2) && g.giveCopy(kept, safer, g.link.Heard().Incarnation) != nil {
 				untaken[owner] = size
 			}
 		}
 		if g.self.Load().GetDraining() && !g.handedOver.Load() {
-			g.handedOver.Store(g.handOverAll(saferThan(0, keepers)))
+			g.handedOver.Store(g.handOverAll(saferThan(0, keepers)) == nil)
 		}
 	}
 }
 
-// handOverAll passes on every request, so that an orderly exit costs no run its restart. It reports whether all were taken.
+// handOverBeforeExit waits for as long as other gateways lack room for a request. That ends with its run at the latest.
+// It does not wait for gateways that are down or stopping, since the whole cluster may be.
+func (g *gateway) handOverBeforeExit() {
+	for tries := 0; errors.Is(g.handOverAll(g.keepers()), errNoRoomForCopy); tries++ {
+		if tries == 0 {
+			g.node.Log.Warn("waiting to stop until the runs end whose requests no other gateway has memory for")
+		}
+		time.Sleep(copyCheckPeriod)
+	}
+}
+
+// handOverAll passes on every request, so that an orderly exit costs no run its restart. It fails unless all were taken.
 // That includes those whose callers still wait, since not every caller sends again.
-func (g *gateway) handOverAll(keepers []keeper) bool {
+func (g *gateway) handOverAll(keepers []keeper) error {
 	for _, to := range keepers {
 		g.node.Peers.To(to.Address).Health.Recovered() // it may only just have come back
 	}
-	all := true
+	var failures []error
 	for e, request := range g.attached.Range {
 		kept := &keptRequest{request: dispatch.Kept(request.(*pb.Execute))}
 		if worker := e.(*execution).executing.Load(); worker != nil {
 			kept.placedOn = worker.Address()
 		}
 		if kept.request.Digest = dispatch.Digest(kept.request); kept.request.Digest != 0 {
-			all = g.giveCopy(kept, keepers) && all
+			failures = append(failures, g.giveCopy(kept, keepers, 0))
 		}
 	}
 	for _, kept := range g.standingBy.Range {
-		all = g.giveCopy(kept.(*keptRequest), keepers) && all
+		failures = append(failures, g.giveCopy(kept.(*keptRequest), keepers, 0))
 	}
-	return all
+	return errors.Join(failures...)
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -33,7 +32,8 @@ type standByKey struct {
 // It has no deadline, since a large one takes as long as the link needs. It fails if the other falls silent.
 var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_over", From: []string{identity.Gateway}, FailFast: true}
 
-var errNoRoomForCopy = errors.New("the gateway has no more memory for copies of this tenant's requests")
+// errNoRoomForCopy is the same error at the caller.
+const errNoRoomForCopy = rpc.RemoteError("the gateway has no more memory for copies of this tenant's requests")
 
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
@@ -41,11 +41,13 @@ func (g *gateway) takeOver(stop context.Context) {
 		if _, known := g.standingBy.Load(standByKey{request.Spec.GetId(), request.Digest}); known {
 			return &pb.Executed{}, stop.Err()
 		}
-		size := int64(request.SizeVT())
-		if !processPools()[forCopies].TryTake(request.Owner(), size) {
-			return nil, errNoRoomForCopy
+		size, pool := int64(request.SizeVT()), forCopies
+		if !processPools()[pool].TryTake(request.Owner(), size) {
+			if pool = forLastCopies; request.AlsoKeptBy != 0 || !processPools()[pool].TryTake(request.Owner(), size) {
+				return nil, errNoRoomForCopy
+			}
 		}
-		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), placedOn: request.PlacedOn, copyBytes: size}
+		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), placedOn: request.PlacedOn, copyBytes: size, copyPool: pool}
 		kept.copyAt.Store(request.AlsoKeptBy)
 		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, kept.request).keep(kept)
 		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
@@ -69,19 +71,22 @@ func (e *execution) standBy() {
 	if e.worker != nil {
 		kept.placedOn = e.worker.node.Address
 	}
-	g.giveCopy(kept, g.keepers())
+	_ = g.giveCopy(kept, g.keepers(), g.link.Heard().Incarnation) // tendCopies tries again
 	e.keep(kept)
 }
 
 func (e *execution) keep(kept *keptRequest) {
 	g, key := e.gateway, standByKey{e.Request.Spec.Id, e.Request.Digest}
-	freeCopy := func() { processPools()[forCopies].Give(kept.request.Owner(), kept.copyBytes) }
+	freeCopy := func() { processPools()[kept.copyPool].Give(kept.request.Owner(), kept.copyBytes) }
 	if _, known := g.standingBy.LoadOrStore(key, kept); known {
 		freeCopy()
 		return
 	}
 	g.metrics.kept.Inc()
 	memory, owner, size := processPools()[forRequests], kept.request.Owner(), int64(kept.request.SizeVT())
+	if kept.copyPool == forLastCopies {
+		size = 0 // or one tenant's copies could keep out every other's requests
+	}
 	memory.Force(owner, size) // it was accepted, so it can only keep later ones out
 	go func() {
 		defer g.metrics.kept.Dec()

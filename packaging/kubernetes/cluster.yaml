@@ -143,6 +143,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      # A gateway that is told to stop may have to wait for runs to end.
+      terminationGracePeriodSeconds: 660
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
