@@ -802,3 +802,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A dashboard test expected cancelled runs to end in order](dashboard-test-expects-an-order.md) | other | fixed |
 | [A changelog's new subsection left its release](changelog-section-leaves-its-release.md) | merges | fixed |
 | [A merge tore a changelog's heading from its underline](changelog-heading-is-torn-from-its-underline.md) | merges | fixed |
+| [A restore from a pipe restored nothing](restore-from-a-pipe-restores-nothing.md) | backups | fixed |
+| [A restore mixed two backups](restore-mixes-two-backups.md) | backups | fixed |

@@ -6,6 +6,6 @@
 
 **Cause.** A title with a number or a word such as "dev" is taken for a release, and so a child of the root. An old one had its enclosing release in its key, but a new one depended on nothing.
 
-**Fix.** A release has such titles in its own key, so to add one replaces it, and conflicts with any other change to it. The first form of this made any two new releases conflict under the title "Release notes", so a file's own title is left out.
+**Fix.** A release has such titles in its own key, so to add one replaces it, and conflicts with any other change to it. That alone would make any two new releases conflict under the title "Release notes", so a file's own title is left out.
 
 **Test.** `faults/rules/changelog-section-leaves-its-release.sh`.

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/storedhistory"
@@ -32,7 +30,7 @@ const (
 // A Backup is a file that has been read through and found whole.
 type Backup struct {
 	Summary
-	path     string
+	*archive
 	manifest manifest
 	hasQueue bool
 	// ages has those of the files, in order and each once.
@@ -42,9 +40,15 @@ type Backup struct {
 }
 
 // Open checks a backup from end to end, so that a damaged one is refused before anything is restored.
-func Open(path string) (*Backup, error) {
-	b, room := &Backup{path: path}, batchBytes
-	err := b.each(func(header *tar.Header, content io.Reader) error {
+// The file must stay open until the restore has ended.
+func Open(file *os.File) (*Backup, error) {
+	path := file.Name()
+	source, err := newArchive(file)
+	if err != nil {
+		return nil, err
+	}
+	b, room := &Backup{archive: source}, batchBytes
+	err = b.each(func(header *tar.Header, content io.Reader) error {
 		switch {
 		case header.Name == manifestName:
 			return json.NewDecoder(content).Decode(&b.manifest)
@@ -92,32 +96,6 @@ func submoduleBytes(header *tar.Header) int {
 		return 0
 	}
 	return max(batchBytes/batchEffects, len(header.PAXRecords[keyRecord])+int(header.Size))
-}
-
-func (b *Backup) each(visit func(*tar.Header, io.Reader) error) error {
-	file, err := os.Open(b.path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	plain, err := zstd.NewReader(file)
-	if err != nil {
-		return err
-	}
-	defer plain.Close()
-	for archive := tar.NewReader(plain); ; {
-		header, err := archive.Next()
-		if errors.Is(err, io.EOF) {
-			_, err = io.Copy(io.Discard, plain) // reaches the checksum
-			return err
-		}
-		if err == nil {
-			err = visit(header, archive)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 // Restore loads the backup into a cluster that has no commits.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -63,7 +64,12 @@ cluster until this has returned.`,
 		Example: "  BRANCHYARD_DIR=./new branchyard restore workspace.tar.zst",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			saved, err := backup.Open(args[0])
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			saved, err := backup.Open(file)
 			if err != nil {
 				return err
 			}
