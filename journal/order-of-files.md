@@ -17,7 +17,7 @@ A time that the branch has shown is copied exactly. In a commit, a backdated fil
 
 The branch cannot tell a source from an output. From oldest to newest it shows:
 
-1. rivals' files that the agent knew nothing of, and those whose dropped writes were its last
+1. rivals' files that the agent knew nothing of, and those whose dropped writes were its last, unless [one may be a source](bugs/source-edited-after-the-build-stays-old.md)
 2. the agent's writes
 3. the other files whose writes were dropped, last write first. As a source each is newer than the outputs, and as an output older than what the rival changed
 4. merged files

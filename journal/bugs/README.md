@@ -710,6 +710,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
 | [A check passes when it is out of descriptors (open)](check-passes-out-of-descriptors.md) | checks | open |
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
+| [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | partly fixed |
 | [A hard link made its source newer](hard-link-makes-its-source-newer.md) | times | fixed |
 | [A kept file shares a second with its edit](kept-file-shares-a-second-with-its-edit.md) | times | fixed |
 | [A caller's check undid the required one](own-check-undoes-the-required-one.md) | checks | fixed |

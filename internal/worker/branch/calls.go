@@ -62,7 +62,7 @@ func (b *Branch) removeHollow(path string) error {
 
 // content returns what a typed read of an entry gives.
 func (b *Branch) content(e *entry) ([]byte, error) {
-	e.contentRead = true
+	b.noteContentRead(e)
 	switch {
 	case e.isDir():
 		return nil, syscall.EISDIR

@@ -14,7 +14,7 @@ func (f FS) Committed(path string, offset int64, length int) (parts [2][]byte, o
 		if err != nil || found.draft != nil || found.own.size > 0 {
 			return false, err
 		}
-		found.entry.contentRead = true
+		b.noteContentRead(found.entry)
 		end := min(offset+int64(length), found.size())
 		at := min(offset, end)
 		for i := range parts {
@@ -57,6 +57,6 @@ func (f FS) NoteContentRead(path string) {
 	f.Branch.mu.Lock()
 	defer f.Branch.mu.Unlock()
 	if e := f.Branch.paths[path]; e != nil {
-		e.contentRead = true
+		f.Branch.noteContentRead(e)
 	}
 }

@@ -42,8 +42,9 @@ type entry struct {
 	// The reads of File, Dir and Names.
 	reliance           reliance
 	dirRead, namesRead bool
-	contentRead        bool // the agent has been given some of the file's bytes
-	wasVisible         bool // the tenant could see it when it was read, whatever its prefixes are now
+	contentRead        bool   // the agent has been given some of the file's bytes
+	readAfter          uint64 // the last file revision before that; zero if it was in a saved branch
+	wasVisible         bool   // the tenant could see it when it was read, whatever its prefixes are now
 	listing            []*pb.Entry
 	listedAt           uint64 // the version at which the listing was fetched
 	// The agent found the directory missing, and so may count on anything under it being missing, however deep.

@@ -44,7 +44,7 @@ func (f FS) Copy(from, to string) (agent.Info, error) {
 		if source.isSpecial() && place.wasFile() {
 			return nil, errSpecialOverFile
 		}
-		source.entry.contentRead = true
+		b.noteContentRead(source.entry)
 		copied := &file{mode: source.mode, ownMode: source.ownMode}
 		if source.draft == nil {
 			copied.origin = source.origin

@@ -51,6 +51,16 @@ type ownWrite struct {
 	entry *entry
 	file  *file
 	ns    int64
+	// These are the file's and the entry's, which the rebase may replace.
+	revision, readAfter uint64
+	contentRead         bool
+	base                *pb.Entry
+}
+
+// mayFeed reports whether another write may have been built from the file. It came after the agent had read that,
+// and its own file was not committed as the older of the two, as a source is.
+func (w ownWrite) mayFeed(other ownWrite) bool {
+	return w.contentRead && w.readAfter < other.revision && (other.base.GetKind() != pb.Entry_FILE || byCommit(other.base, w.base) >= 0)
 }
 
 func (w ownWrite) isDropped() bool { return !w.entry.changed }
@@ -71,22 +81,48 @@ func (r *rebase) timing(moveFiles func() error) error {
 	}
 	// Where a write was dropped, the rival's file may be a source, and must then be newer than the later writes. Or it may
 	// be an output, and must be older than the sources that the rival changed, which were written before it if at all.
-	followed := false
+	var kept, last, followed []ownWrite // the dropped ones are parted by whether a kept one came after them
 	for _, w := range slices.Backward(writes) {
-		if w.isDropped() {
-			if w.entry.updated = false; followed {
-				w.entry.shownNs = r.nextTime()
-			}
+		switch {
+		case w.isKept():
+			kept = append(kept, w)
+		case w.isDropped() && len(kept) > 0:
+			followed = append(followed, w)
+		case w.isDropped():
+			last = append(last, w)
 		}
-		followed = followed || w.isKept()
+	}
+	for _, w := range slices.Concat(last, followed) {
+		w.entry.updated = false
+	}
+	// The last are outputs, unless one may have fed a write that stays. Then only the rivals' order tells which is
+	// which: they wrote sources first.
+	if slices.ContainsFunc(last, func(w ownWrite) bool { return slices.ContainsFunc(kept, w.mayFeed) }) {
+		slices.SortStableFunc(last, func(x, y ownWrite) int { return byCommit(r.rivalsFile(y), r.rivalsFile(x)) })
+		followed = append(last, followed...)
+	}
+	for _, w := range followed {
+		w.entry.shownNs = r.nextTime()
 	}
 	for _, w := range writes {
 		if w.isMerged() {
 			r.stamp(w.entry.file)
 		}
 	}
-	r.arrive(r.seen, r.head, !followed)
+	r.arrive(r.seen, r.head, len(kept) == 0)
 	return nil
+}
+
+// rivalsFile returns what is now committed at a write's path, or nil if that has not changed.
+func (r *rebase) rivalsFile(w ownWrite) *pb.Entry {
+	if c := r.files[w.entry.path]; c != nil {
+		return c.after.stored
+	}
+	return nil
+}
+
+func byCommit(x, y *pb.Entry) int {
+	return cmp.Or(cmp.Compare(x.GetVersion(), y.GetVersion()), cmp.Compare(x.GetMtimeNs(), y.GetMtimeNs()))
 }
 
 // ownWrites returns them from first to last.
@@ -95,9 +131,9 @@ func (b *Branch) ownWrites() (writes []ownWrite) {
 		switch {
 		case !e.changed || gitignore.InGitDir(e.path):
 		case e.file != nil && e.file.ownTime:
-			writes = append(writes, ownWrite{e, e.file, b.placeOf(e.file)})
+			writes = append(writes, ownWrite{e, e.file, b.placeOf(e.file), e.file.revision, e.readAfter, e.contentRead, e.base})
 		case e.file == nil && e.wasFile():
-			writes = append(writes, ownWrite{e, nil, e.removedNs})
+			writes = append(writes, ownWrite{e, nil, e.removedNs, 0, e.readAfter, e.contentRead, e.base})
 		}
 	}
 	slices.SortStableFunc(writes, func(x, y ownWrite) int { return cmp.Compare(x.ns, y.ns) })

@@ -181,6 +181,39 @@ func TestAfterARepairWhatWasBuiltFromTheOldFilesIsOutOfDate(t *testing.T) {
 	}
 }
 
+func TestADroppedWriteIsASourceOfWhatWasWrittenAfterItWasRead(t *testing.T) {
+	cat := func(path string) doing {
+		return func(b *branch.Branch) error {
+			_, err := b.ReadFile(path)
+			return err
+		}
+	}
+	build, mine, edit := all(cat("src"), write("out", "22")), write("mine", "22"), write("src", "22")
+	rivalEdits, rivalBuilds := write("src", "333"), write("out", "333")
+	for _, c := range []struct {
+		ours, rivals doing
+		newer        string // than out
+	}{
+		{all(build, edit), rivalEdits, "src"},
+		{all(build, write("src", "1")), rivalEdits, "src"},
+		{all(mine, build, cat("out")), rivalBuilds, "mine"},
+		{all(cat("out"), edit, build), rivalBuilds, "src"},
+		{all(cat("out"), mine, edit, build), all(rivalEdits, rivalBuilds), "src"},
+		{all(cat("out"), cat("src"), mine, build, edit), all(rivalEdits, rivalBuilds), "src"},
+	} {
+		w := workspace(t)
+		land(t, w, all(write("src", "1"), write("out", "1")))
+		b := w.Branch(branch.Options{})
+		must(t, c.ours(b))
+		land(t, w, c.rivals)
+		_, err := b.Seal()
+		must(t, err)
+		_, err = b.Repair(branch.Guard{Judge: w})
+		must(t, err)
+		inOrder(t, b, nil, "out", c.newer)
+	}
+}
+
 func TestASnapshotOfRelease04KeepsTheOrderOfItsWrites(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{})

@@ -44,7 +44,13 @@ func (b *Branch) UseOf(path string) (use string, digest uint32) {
 // readForAgent is readAt for content that the agent is given.
 func (b *Branch) readForAgent(f *file, p []byte, offset int64) (int, error) {
 	if f.entry != nil {
-		f.entry.contentRead = true
+		b.noteContentRead(f.entry)
 	}
 	return b.readAt(f, p, offset)
+}
+
+func (b *Branch) noteContentRead(e *entry) {
+	if !e.contentRead {
+		e.contentRead, e.readAfter = true, b.times.writes
+	}
 }

@@ -1,0 +1,15 @@
+# A source that was edited after the build stayed old
+
+**Who found it.** A tester of the core, a model that wrote none of the code.
+
+**How it showed.** An agent built, and then edited or formatted a source. A rival changed that source. After a refresh or repair, `make` found nothing to do, and the stale output landed.
+
+**Cause.** A dropped write that no kept write followed was taken for an output, and [left old](../order-of-files.md#refreshes-and-repairs).
+
+**Fix.** It counts as a source if the agent read it before a write that stays, unless that write's file was committed as the older of the two. All of the last dropped writes then come after the agent's own, in the reverse of the rivals' order.
+
+**Wrong guesses.** These were rejected on paper. Moving only the file that was read hides the agent's edits if that is the output and its source was dropped too. Going by reads alone takes an output for a source after `make`, an edit and `make`.
+
+**What is left.** It is still a guess. A source that was committed after its output is missed. An output that the agent read before writing some new file, and that a rival rebuilt without changing any source, is now newer than the agent's edit.
+
+**Test.** `faults/mount/source-edited-after-the-build-stays-old.sh` and `TestADroppedWriteIsASourceOfWhatWasWrittenAfterItWasRead`. The script's case `later` is expected to fail.
