@@ -93,7 +93,9 @@ func (p planner) hasSource(shard *pb.Shard) bool {
 func (p planner) continueJoin(number int, shard *pb.Shard, g group, behind func(string) bool) *pb.Shard {
 	joiner := p.named[shard.Joining[0]]
 	m, wanted := p.stillWanted(g, g.bytes(number), joiner)
-	if !wanted {
+	if !wanted && shard.Rejoining {
+		return &pb.Shard{Replicas: shard.Replicas, Leaving: slices.Concat(shard.Leaving, shard.Joining)}
+	} else if !wanted {
 		return &pb.Shard{Replicas: shard.Replicas, Leaving: shard.Leaving}
 	}
 	m.book()
@@ -139,7 +141,7 @@ func (p planner) startMove(number int, shard *pb.Shard, g group) *pb.Shard {
 	m.in.joins++
 	m.in.coming += g.bytes(number)
 	leaving := slices.DeleteFunc(slices.Clone(shard.Leaving), func(name string) bool { return name == m.in.Name })
-	return &pb.Shard{Replicas: shard.Replicas, Joining: []string{m.in.Name}, Leaving: leaving}
+	return &pb.Shard{Replicas: shard.Replicas, Joining: []string{m.in.Name}, Leaving: leaving, Rejoining: len(leaving) < len(shard.Leaving)}
 }
 
 func relieveFull(number int, shard *pb.Shard, g group) *pb.Shard {

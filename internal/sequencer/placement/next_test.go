@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -34,5 +35,31 @@ func TestADrainIsAllowedExactlyIfItEnds(t *testing.T) {
 				t.Errorf("%d stores became %d. Stranded is %t, and the loads are %v", old, all, stranded, c.loads())
 			}
 		}
+	}
+}
+
+// The leaver may have the only copy of a body that the dead replica staged with it.
+func TestALeaverKeepsItsShardIfItsReturnIsGivenUp(t *testing.T) {
+	c := &cluster{TB: t, stores: grid(0, 4, 1), shards: []*pb.Shard{{Replicas: []string{"s0", "s1", "s3"}, Leaving: []string{"s2"}}}}
+	behind := func(int, string) bool { return false }
+	c.stores[0].Health, c.stores[0].Down = Failed, true
+	if c.step(behind); !slices.Equal(c.shards[0].Joining, []string{"s2"}) {
+		t.Fatalf("the leaver does not replace the dead replica: %v", c.shards)
+	}
+	c.stores[2].DiskLow = true
+	if c.step(behind); !slices.Equal(c.shards[0].Leaving, []string{"s2"}) {
+		t.Fatalf("it is told to delete a shard that the replicas have not caught up with: %v", c.shards)
+	}
+	c.stores[2].DiskLow = false
+	c.settle()
+	c.checkIdeal()
+}
+
+func TestOneLowStoreGivesShardsToThoseWithRoom(t *testing.T) {
+	c := &cluster{TB: t, stores: grid(0, 5, 1)}
+	c.shards = First(10, c.stores)
+	c.stores[0].DiskLow = true
+	if c.settle(); c.loads()["s0"] > 0 {
+		t.Errorf("it is still low, and the loads are %v", c.loads())
 	}
 }

@@ -458,7 +458,9 @@ type Shard struct {
 	// Copying the shard. They take staged bodies, but do not count.
 	Joining []string `protobuf:"bytes,2,rep,name=joining,proto3" json:"joining,omitempty"`
 	// Still serving, until their successors have everything that was staged on them.
-	Leaving       []string `protobuf:"bytes,3,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving []string `protobuf:"bytes,3,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	// The joiner was leaving, and is again if its join is given up.
+	Rejoining     bool `protobuf:"varint,4,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *Shard) GetLeaving() []string {
 		return x.Leaving
 	}
 	return nil
+}
+
+func (x *Shard) GetRejoining() bool {
+	if x != nil {
+		return x.Rejoining
+	}
+	return false
 }
 
 // Handshake asks a sequencer to sign a client's TLS handshake with a gateway. The reply has only the signature.
@@ -622,11 +631,12 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\arelease\x18\" \x01(\rR\arelease\x12,\n" +
 	"\x0fforeign_version\x18- \x01(\x04H\x00R\x0eforeignVersion\x88\x01\x01\x12(\n" +
 	"\x10seconds_at_fault\x18. \x01(\rR\x0esecondsAtFaultB\x12\n" +
-	"\x10_foreign_version\"W\n" +
+	"\x10_foreign_version\"u\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\tR\aleaving\"U\n" +
+	"\aleaving\x18\x03 \x03(\tR\aleaving\x12\x1c\n" +
+	"\trejoining\x18\x04 \x01(\bR\trejoining\"U\n" +
 	"\tHandshake\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\fR\x04seed\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +

@@ -168,6 +168,7 @@ func (m *Shard) CloneVT() *Shard {
 		return (*Shard)(nil)
 	}
 	r := new(Shard)
+	r.Rejoining = m.Rejoining
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -507,6 +508,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Rejoining != that.Rejoining {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1014,6 +1018,16 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rejoining {
+		i--
+		if m.Rejoining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Leaving) > 0 {
 		for iNdEx := len(m.Leaving) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Leaving[iNdEx])
@@ -1306,6 +1320,9 @@ func (m *Shard) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Rejoining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2527,6 +2544,26 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Leaving = append(m.Leaving, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejoining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rejoining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3939,6 +3976,26 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Leaving = append(m.Leaving, stringValue)
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejoining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rejoining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
