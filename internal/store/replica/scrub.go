@@ -33,12 +33,13 @@ type Scrub struct {
 	live     map[uint32]int64  // bytes, in each finished segment
 	indexed  location          // every wanted piece before it had a row before the pass
 	shared   map[location]bool // the records that live has counted for a link
+	sized    map[location]bool // the records that use has counted for the shard that is being walked
 	moving   bool              // the second walk: live holds the segments to empty
 	ranges   [][2][]byte       // what is left of the walk
 	scratch  []byte
 }
 
-// Use is about how many bytes of the disk each shard took, and how many a low disk would get back.
+// Use is about how many bytes a copy of each shard would take, and how many a low disk would get back.
 type Use struct {
 	Shards  map[uint32]uint64
 	Garbage uint64
@@ -62,7 +63,7 @@ func (r *Replica) NewScrub(check bool) *Scrub {
 	s := &Scrub{replica: r, check: check, findings: r.Condition().Findings, live: map[uint32]int64{}, scratch: make([]byte, headerSize+storeapi.PieceSize)}
 	s.use.Shards = map[uint32]uint64{}
 	r.writing.Lock()
-	s.indexed, s.shared = r.indexed, map[location]bool{}
+	s.indexed, s.shared, s.sized = r.indexed, map[location]bool{}, map[location]bool{}
 	r.writing.Unlock()
 	for _, number := range r.segments.numbers() {
 		if number <= s.indexed.segment {
@@ -166,12 +167,12 @@ func (s *Scrub) finishLast() bool {
 	return err == nil && size == int64(s.indexed.offset)
 }
 
-// mark counts a piece as live, and reports whether it needs a segment that takes part.
-func (s *Scrub) mark(id pieceID, at location) (candidate bool) {
+// mark counts a piece as live. It returns the record that holds its data, and whether it needs a segment that takes part.
+func (s *Scrub) mark(id pieceID, at location) (holder location, candidate bool) {
 	holder, sound := s.replica.segments.holder(id, at)
 	if !sound {
 		clear(s.live) // It may be a link, to any of them.
-		return false
+		return at, false
 	}
 	if _, candidate = s.live[at.segment]; candidate {
 		s.live[at.segment] += headerSize + int64(at.length)
@@ -182,7 +183,18 @@ func (s *Scrub) mark(id pieceID, at location) (candidate bool) {
 			s.live[holder.segment] += headerSize + int64(holder.length)
 		}
 	}
-	return candidate
+	return holder, candidate
+}
+
+// size adds a piece to its shard. Bytes that are shared count once in each shard, since a copy of that alone needs them.
+func (s *Scrub) size(shard uint32, holder location) {
+	if s.sized[holder] {
+		s.use.Shards[shard] += headerSize + linkSize
+		return
+	} else if holder.length >= minShared {
+		s.sized[holder] = true
+	}
+	s.use.Shards[shard] += headerSize + uint64(holder.length)
 }
 
 func (s *Scrub) walk() error {
@@ -204,10 +216,11 @@ func (s *Scrub) walk() error {
 			return true, nil
 		}
 		id, at := parsePieceKey(key), parseLocation(value)
+		holder, candidate := s.mark(id, at)
 		if table == tablePieces && !s.moving {
-			s.use.Shards[id.shard] += headerSize + uint64(at.length)
+			s.size(id.shard, holder)
 		}
-		if candidate := s.mark(id, at); s.moving && !candidate || !s.moving && !s.check {
+		if s.moving && !candidate || !s.moving && !s.check {
 			return true, nil
 		}
 		data, holder, sound := r.segments.follow(id, at, s.scratch)
@@ -229,6 +242,7 @@ func (s *Scrub) walk() error {
 	})
 	if s.ranges[0][0] = next; next == nil {
 		s.ranges = s.ranges[1:]
+		clear(s.sized)
 	}
 	if err != nil {
 		return err

@@ -126,3 +126,23 @@ func TestAStagedLinkKeepsItsTargetAcrossARestart(t *testing.T) {
 	d.apply()
 	d.checkFiles(t, log.Head())
 }
+
+// A store that copies a shard gets each of its distinct bodies once, whichever shard has the bytes here.
+func TestAShardsSizeIsThatOfItsCopy(t *testing.T) {
+	log := storetest.NewLog(1)
+	d, shards := newDisk(t, log), map[uint32]bool{}
+	for i := range 24 {
+		pieces := log.AddFile(fmt.Sprintf("d%d/file", i), randomBody(1)).Pieces()
+		ok(d.Stage(pieces))
+		shards[pieces[0].Shard] = true
+	}
+	d.apply()
+	scrub := d.NewScrub(false)
+	finish(scrub.Step)
+	sizes := scrub.Use().Shards
+	for shard := range shards {
+		if size := sizes[shard]; size < sharedSize || size >= 2*sharedSize {
+			t.Errorf("shard %d of %d has %d bytes, want about %d", shard, len(shards), size, sharedSize)
+		}
+	}
+}
