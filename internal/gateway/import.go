@@ -42,6 +42,7 @@ type importer struct {
 	seen     *storeclient.Snapshot
 	ordinals atomic.Uint32
 	chunks   uint32
+	staged   storeclient.Parts
 	// beganNs is the time that files are given, whichever part they are in.
 	beganNs int64
 	// held is the part that goes in the commit itself.

@@ -177,7 +177,7 @@ func (i *importer) stage(ctx context.Context, p *part) (err error) {
 	if len(p.uploads) == 0 {
 		return nil
 	}
-	p.proofs, err = i.gateway.stores.Stage(ctx, i.tenant, p.uploads)
+	p.proofs, err = i.gateway.stores.StagePart(ctx, i.tenant, p.uploads, &i.staged)
 	return err
 }
 

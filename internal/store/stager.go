@@ -30,6 +30,7 @@ type stager struct {
 	server *server
 	wake   chan struct{}
 	synced signal
+	blame  blame
 
 	mutex    sync.Mutex
 	queue    *fairqueue.Queue[stageCall]
@@ -87,10 +88,11 @@ func (s *stager) handle() {
 
 func (s *stager) add(request *stageRequest, reply func(*pb.StageReply, error)) {
 	call := stageCall{pieces: request.Pieces, arrived: time.Now(), buffer: request.buffer, answer: reply}
-	if earlier := request.EarlierBytes; earlier > 0 {
+	if earlier := request.EarlierBytes; earlier > 0 && len(request.Pieces) > 0 {
+		serial := request.Pieces[0].Serial
 		call.answer = func(staged *pb.StageReply, err error) {
 			if errors.Is(err, errDiskFull) && s.server.filledBy(earlier) {
-				err = storeapi.ErrOverfills
+				err = s.blame.refuse(serial, earlier, time.Now())
 			}
 			reply(staged, err)
 		}

@@ -58,6 +58,13 @@ var (
 // ErrOverfills refuses pieces for a disk that would have room, but for the request's earlier bytes.
 var ErrOverfills = errors.New("they do not fit on the store's disk")
 
+// ErrAnotherOverfills takes its place while a larger commit is refused so, whose end may make room.
+var ErrAnotherOverfills = errors.New("a larger commit has filled the store's disk")
+
+// OverfillPatience is how long ErrOverfills lasts before a commit is given up. It gives full stores two passes of
+// collection, and the leader time to start moving their shards.
+const OverfillPatience = 40 * time.Second
+
 // Final returns the error that a failed call ends with if asking another replica is pointless, or else nil.
 func Final(err error) error {
 	var remote rpc.RemoteError

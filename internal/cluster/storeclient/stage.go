@@ -24,8 +24,6 @@ const (
 	stageRetry = 50 * time.Millisecond
 	// maxStagePause bounds the pause before a store that takes nothing, as when its disk is full, is asked again.
 	maxStagePause = 32 * stageRetry
-	// overfillPatience gives full stores two passes of collection, and the leader time to start moving their shards.
-	overfillPatience = 40 * time.Second
 )
 
 var errMoved = errors.New("the shards moved")
@@ -45,7 +43,12 @@ type Upload struct {
 // with one proof for each shard. Staging the same uploads again is safe.
 // It waits for room, unless these bodies are what took it: until they are given up, nothing else can commit.
 func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
-	var filled filling
+	return c.StagePart(ctx, tenant, uploads, nil)
+}
+
+// StagePart is Stage for some of a commit's bodies. The room that its other parts took counts as this one's.
+func (c *Client) StagePart(ctx context.Context, tenant string, uploads []Upload, of *Parts) ([]*pb.StageProof, error) {
+	filled := filling{whole: of}
 	for len(uploads) > 0 {
 		r, err := c.placed(ctx)
 		if err != nil {
@@ -110,6 +113,7 @@ type transfer struct {
 type stageAnswer struct {
 	transfer    int
 	from        cursor
+	through     uint64 // bytes, with the parcel's own
 	incarnation uint64
 	err         error
 }
@@ -186,6 +190,8 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			}
 			if t.overfilled = errors.Is(a.err, rpc.RemoteError(storeapi.ErrOverfills.Error())); t.overfilled {
 				s.filling.noteFull(t.store.name, runtime.Now())
+			} else if errors.Is(a.err, rpc.RemoteError(storeapi.ErrAnotherOverfills.Error())) {
+				delete(s.filling.fullAt, t.store.name)
 			}
 			if t.incarnation = cmp.Or(a.incarnation, t.incarnation); a.err != nil {
 				t.again = append(t.again, a.from)
@@ -196,7 +202,7 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			} else {
 				t.backoff = failover.Backoff{}
 				t.store.wire.Health.Served()
-				s.filling.noteTaken(t.store.name, a.from.bytes)
+				s.filling.noteTaken(t.store.name, a.through)
 			}
 		}
 		awaited := s.lacking()
@@ -238,7 +244,7 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 func (s *staging) overfills(shard int) bool {
 	g, rest := s.routes.groups[shard], 0
 	for _, replica := range g.stores[:g.replicas] {
-		if at, full := s.filling.fullAt[replica.name]; !full || !s.transferTo(replica).overfilled || s.client.runtime.Since(at) < overfillPatience {
+		if at, full := s.filling.fullAt[replica.name]; !full || !s.transferTo(replica).overfilled || s.client.runtime.Since(at) < storeapi.OverfillPatience {
 			rest++
 		}
 	}
@@ -274,10 +280,11 @@ func (s *staging) send(number int) (err error) {
 		if t.inFlight++; from == t.next {
 			t.next = s.last.to
 		}
-		request := &pb.StageRequest{Tenant: s.tenant, Pieces: s.last.pieces, EarlierBytes: max(from.bytes, s.filling.taken[t.store.name])}
+		request := &pb.StageRequest{Tenant: s.tenant, Pieces: s.last.pieces, EarlierBytes: s.filling.earlier(t.store.name, from.bytes)}
+		through := s.last.to.bytes
 		send(storeapi.Stage, t.store.wire, request, func(reply *pb.StageReply, err error) {
 			done()
-			in.put(stageAnswer{number, from, reply.GetIncarnation(), err}, err != nil)
+			in.put(stageAnswer{number, from, through, reply.GetIncarnation(), err}, err != nil)
 		})
 	}
 	return nil
