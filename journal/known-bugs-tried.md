@@ -43,5 +43,5 @@ An open branch does not move off a stopping worker during a check, but loses not
 | --- | --- |
 | `verify` hangs on a stalled store | Not for a paused one: it named the store and ended in 2.5 s. A hung disk was not tried |
 | a failing copy stops all collection on its sources | By reading, only that shard's, and not on a low disk |
-| a leaver that rejoins and is given up drops its shard early | True by reading, and not shown or changed. A loss also needs a dead replica, and two that have not fetched a body in 30 s |
-| one low store keeps its shards while a majority has room; a piece with no sound copy fails its shard's copy | Both true by reading, and not changed |
+| a leaver that rejoins and is given up drops its shard early | [Fixed](bugs/rejoining-leaver-drops-its-shard.md) |
+| one low store keeps its shards while a majority has room; a piece with no sound copy fails its shard's copy | The first is [fixed](bugs/one-low-store-keeps-its-shards.md), and the second [open](bugs/lost-piece-stops-a-copy.md) |

@@ -38,11 +38,11 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `TestNoRunMayBeKilledForStoppingAFewCommits` | **Stricter.** It fails on the earlier audit |
 | `TestKnownSleepersThatNearlyFillTheMemoryKeepOutARunThatCannotBeRepeated` | **As strict.** Only its name changed, and its runs were never repeatable |
 | `searchtest.Versions` | **As strict.** It compiles a scan as stores do, and now passes on each file's version |
-| `operator/checked-review-import` | **As strict again.** Under `lines`, a second landing could be stopped by the merge and not by the marker. The added lines remove the change and require `already_done` of the import. The late `apply` has no such check |
+| `operator/checked-review-import` | **As strict again.** Under `lines`, a second landing could be stopped by the merge and not by the marker. The added lines remove the change and require `already_done` of the import. The late `apply` has since been given the same check |
 | `branch/agents-share-a-cgo-package` | **As strict on answers.** Only `runtime/cgo` may now be compiled again, because it includes system headers |
 | `branch/check-misses-a-cgo-header` | **Stricter on answers:** the check must fail on the broken header. The demand for warmth went with checks' warm caches |
 | `lands_if_short` in faults/lib.sh | **Stricter.** The script's own delays no longer excuse a wait, and a run that is never seen parked fails |
-| `reservations/import-starves` | **Stricter, but narrower.** A repository must land at one command, not eight, with every rival's line. A plain folder, which the script first showed, is no longer asked to land: it ends in a conflict rather than overwrite |
+| `reservations/import-starves` | **Stricter, but narrower.** A repository must land at one command, not eight, with every rival's line. A plain folder, which the script first showed, is no longer asked to land: it ends in a conflict rather than overwrite. That is now a [known issue](bugs/folder-import-starves.md) |
 | `record/dropped-send-disowns-a-standing-receive` | **Rightly without** the demand that a branch from a snapshot be handed the send again. The conflict has printed that send to the caller |
 | `TestATreeThatAnotherProgramOpensIsARead` | **Kept.** It is stricter about reads: `ls-tree` prints directories' ids, so the old test asked for a bug. It is looser about needless conflicts: `du .git` is gone, and now conflicts with every commit, as `git count-objects` and `/usr/bin/git show HEAD:FILE` do |
 | `TestSearchesPrintWhatTheRealProgramsDoOnTheMount` | **Kept.** It asked for an untracked file that git does not show. It expects the same output, and now has a file that must not show. No test had a hook's index, which [was wrong](bugs/grep-disturbs-a-running-git.md) |

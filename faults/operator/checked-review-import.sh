@@ -18,6 +18,9 @@ by import mirror --rev run/pay
 once pay "after an import"
 by apply pay
 once pay "after an import and an apply"
+land 'sed -i /pay/d ledger' # now the run's change would merge again
+by apply pay 2>&1 | grep already_done || fail "the apply was not told that the changes had landed"
+if by cat ledger | grep pay; then fail "the apply landed the changes a second time"; fi
 review bill
 must by apply bill
 by import mirror --rev run/bill

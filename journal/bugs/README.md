@@ -790,9 +790,13 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A large run kept the stores full](large-run-keeps-the-stores-full.md) | store | fixed |
 | [A small store copied shards for ever](small-store-copies-for-ever.md) | store | fixed |
 | [Staging forgot what it had filled](staging-forgets-what-it-filled.md) | store | fixed |
-| [A large import keeps the stores full](large-import-keeps-the-stores-full.md) | store | open |
-| [Runs that fill the stores together are all aborted](runs-that-fill-the-stores-together.md) | store | open |
-| [Copied files hide a shard's size](copied-files-hide-a-shards-size.md) | store | open |
+| [A large import keeps the stores full](large-import-keeps-the-stores-full.md) | store | fixed |
+| [Runs that fill the stores together are all aborted](runs-that-fill-the-stores-together.md) | store | fixed |
+| [Copied files hide a shard's size](copied-files-hide-a-shards-size.md) | store | fixed |
+| [A store that rejoined a shard could delete it too early](rejoining-leaver-drops-its-shard.md) | store | fixed |
+| [One low store kept its shards](one-low-store-keeps-its-shards.md) | store | fixed |
+| [One lost piece stops its shard's copy](lost-piece-stops-a-copy.md) | store | open |
+| [A folder's import can lose for ever](folder-import-starves.md) | load | open |
 | [A closed `/cache` stayed closed](closed-cache-stays-closed.md) | workers | fixed |
 | [A rotation stopped a lone worker](rotation-stops-a-lone-worker.md) | operator | fixed |
 | [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | partly fixed |
