@@ -4432,10 +4432,12 @@ type ConfigureRequest struct {
 	DrainNode  string                 `protobuf:"bytes,1,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	// How many versions of history to keep. Zero keeps all.
-	KeepVersions  *uint64 `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
-	Fence         *Fence  `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepVersions *uint64 `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	// For a restore: raises each named tenant's committed_bytes to this.
+	CommittedBytes map[string]uint64 `protobuf:"bytes,4,rep,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Fence          *Fence            `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfigureRequest) Reset() {
@@ -4487,6 +4489,13 @@ func (x *ConfigureRequest) GetKeepVersions() uint64 {
 		return *x.KeepVersions
 	}
 	return 0
+}
+
+func (x *ConfigureRequest) GetCommittedBytes() map[string]uint64 {
+	if x != nil {
+		return x.CommittedBytes
+	}
+	return nil
 }
 
 func (x *ConfigureRequest) GetFence() *Fence {
@@ -4889,18 +4898,20 @@ func (x *ReplicaStatus) GetLagUnknown() bool {
 
 // TenantStatus holds running totals and current counts.
 type TenantStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Weight        uint32                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
-	LiveRuns      uint32                 `protobuf:"varint,4,opt,name=live_runs,json=liveRuns,proto3" json:"live_runs,omitempty"`
-	Commits       uint64                 `protobuf:"varint,5,opt,name=commits,proto3" json:"commits,omitempty"`
-	CommitCost    uint64                 `protobuf:"varint,6,opt,name=commit_cost,json=commitCost,proto3" json:"commit_cost,omitempty"`
-	CpuUs         uint64                 `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Refused       uint64                 `protobuf:"varint,9,opt,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Weight     uint32                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	Paused     bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
+	LiveRuns   uint32                 `protobuf:"varint,4,opt,name=live_runs,json=liveRuns,proto3" json:"live_runs,omitempty"`
+	Commits    uint64                 `protobuf:"varint,5,opt,name=commits,proto3" json:"commits,omitempty"`
+	CommitCost uint64                 `protobuf:"varint,6,opt,name=commit_cost,json=commitCost,proto3" json:"commit_cost,omitempty"`
+	CpuUs      uint64                 `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	Bytes      uint64                 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Refused    uint64                 `protobuf:"varint,9,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The part of bytes that its commits have added, which retain does not free.
+	CommittedBytes uint64 `protobuf:"varint,10,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TenantStatus) Reset() {
@@ -4992,6 +5003,13 @@ func (x *TenantStatus) GetBytes() uint64 {
 func (x *TenantStatus) GetRefused() uint64 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *TenantStatus) GetCommittedBytes() uint64 {
+	if x != nil {
+		return x.CommittedBytes
 	}
 	return 0
 }
@@ -5710,14 +5728,18 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12*\n" +
 	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x1d\n" +
 	"\x05Token\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xba\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xdb\x02\n" +
 	"\x10ConfigureRequest\x12\x1d\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tR\tdrainNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
 	"removeNode\x12(\n" +
-	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12*\n" +
-	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fenceB\x10\n" +
+	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12\\\n" +
+	"\x0fcommitted_bytes\x18\x04 \x03(\v23.branchyard.v1.ConfigureRequest.CommittedBytesEntryR\x0ecommittedBytes\x12*\n" +
+	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fence\x1aA\n" +
+	"\x13CommittedBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
 	"\x0e_keep_versions\"t\n" +
 	"\x12ChangeTrustRequest\x122\n" +
 	"\x06change\x18\x01 \x01(\v2\x1a.branchyard.v1.TrustChangeR\x06change\x12*\n" +
@@ -5750,7 +5772,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12\x10\n" +
 	"\x03lag\x18\x04 \x01(\x04R\x03lag\x12\x1f\n" +
 	"\vlag_unknown\x18\x05 \x01(\bR\n" +
-	"lagUnknown\"\xf1\x01\n" +
+	"lagUnknown\"\x9a\x02\n" +
 	"\fTenantStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +
@@ -5761,7 +5783,9 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"commitCost\x12\x15\n" +
 	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\x12\x14\n" +
 	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12\x18\n" +
-	"\arefused\x18\t \x01(\x04R\arefused\"\x85\x02\n" +
+	"\arefused\x18\t \x01(\x04R\arefused\x12'\n" +
+	"\x0fcommitted_bytes\x18\n" +
+	" \x01(\x04R\x0ecommittedBytes\"\x85\x02\n" +
 	"\bActivity\x12\x17\n" +
 	"\aspan_ms\x18\x01 \x01(\rR\x06spanMs\x127\n" +
 	"\atenants\x18\x02 \x03(\v2\x1d.branchyard.v1.TenantActivityR\atenants\x121\n" +
@@ -5863,7 +5887,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),                  // 1: branchyard.v1.Empty
@@ -5941,52 +5965,53 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*TenantActivity)(nil),         // 73: branchyard.v1.TenantActivity
 	(*VerifyReport)(nil),           // 74: branchyard.v1.VerifyReport
 	(*FileChange_Splice)(nil),      // 75: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),                // 76: branchyard.v1.RunSpec
-	(*Receipt)(nil),                // 77: branchyard.v1.Receipt
-	(*LiveRun)(nil),                // 78: branchyard.v1.LiveRun
-	(*Reservation)(nil),            // 79: branchyard.v1.Reservation
-	(*Tenant)(nil),                 // 80: branchyard.v1.Tenant
-	(*ImageManifest)(nil),          // 81: branchyard.v1.ImageManifest
-	(*TrustChange)(nil),            // 82: branchyard.v1.TrustChange
-	(*StartCampaignRequest)(nil),   // 83: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 84: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 85: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 86: branchyard.v1.ControlCampaignRequest
-	(*JoinRequest)(nil),            // 87: branchyard.v1.JoinRequest
-	(*ImagePart)(nil),              // 88: branchyard.v1.ImagePart
-	(*Image)(nil),                  // 89: branchyard.v1.Image
-	(*HeldHistory)(nil),            // 90: branchyard.v1.HeldHistory
-	(*BackupRequest)(nil),          // 91: branchyard.v1.BackupRequest
-	(*RestoreQueueRequest)(nil),    // 92: branchyard.v1.RestoreQueueRequest
-	(*SnapshotPart)(nil),           // 93: branchyard.v1.SnapshotPart
-	(*StartCampaignResult)(nil),    // 94: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 95: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 96: branchyard.v1.CampaignList
-	(*ImageList)(nil),              // 97: branchyard.v1.ImageList
-	(*JoinResult)(nil),             // 98: branchyard.v1.JoinResult
-	(*QueuePart)(nil),              // 99: branchyard.v1.QueuePart
+	nil,                            // 76: branchyard.v1.ConfigureRequest.CommittedBytesEntry
+	(*RunSpec)(nil),                // 77: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 78: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 79: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 80: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 81: branchyard.v1.Tenant
+	(*ImageManifest)(nil),          // 82: branchyard.v1.ImageManifest
+	(*TrustChange)(nil),            // 83: branchyard.v1.TrustChange
+	(*StartCampaignRequest)(nil),   // 84: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 85: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 86: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 87: branchyard.v1.ControlCampaignRequest
+	(*JoinRequest)(nil),            // 88: branchyard.v1.JoinRequest
+	(*ImagePart)(nil),              // 89: branchyard.v1.ImagePart
+	(*Image)(nil),                  // 90: branchyard.v1.Image
+	(*HeldHistory)(nil),            // 91: branchyard.v1.HeldHistory
+	(*BackupRequest)(nil),          // 92: branchyard.v1.BackupRequest
+	(*RestoreQueueRequest)(nil),    // 93: branchyard.v1.RestoreQueueRequest
+	(*SnapshotPart)(nil),           // 94: branchyard.v1.SnapshotPart
+	(*StartCampaignResult)(nil),    // 95: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 96: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 97: branchyard.v1.CampaignList
+	(*ImageList)(nil),              // 98: branchyard.v1.ImageList
+	(*JoinResult)(nil),             // 99: branchyard.v1.JoinResult
+	(*QueuePart)(nil),              // 100: branchyard.v1.QueuePart
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	76,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	77,  // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	77,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	78,  // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,   // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,   // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,   // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,   // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,   // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,   // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	77,  // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	78,  // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	78,  // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	77,  // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	78,  // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	78,  // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	79,  // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	79,  // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	78,  // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	79,  // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15,  // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	77,  // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	78,  // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,   // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
 	23,  // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
 	24,  // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
 	24,  // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
-	79,  // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	80,  // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
 	29,  // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
 	29,  // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
 	31,  // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
@@ -5994,7 +6019,7 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	37,  // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
 	52,  // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
 	36,  // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
-	77,  // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	78,  // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
 	40,  // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
 	39,  // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
 	31,  // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
@@ -6006,141 +6031,142 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	39,  // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
 	50,  // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
 	52,  // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	80,  // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	81,  // 40: branchyard.v1.AddImageRequest.manifest:type_name -> branchyard.v1.ImageManifest
+	81,  // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	82,  // 40: branchyard.v1.AddImageRequest.manifest:type_name -> branchyard.v1.ImageManifest
 	15,  // 41: branchyard.v1.AddImageRequest.fence:type_name -> branchyard.v1.Fence
 	15,  // 42: branchyard.v1.ImageRequest.fence:type_name -> branchyard.v1.Fence
-	80,  // 43: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	81,  // 43: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
 	15,  // 44: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
 	15,  // 45: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	15,  // 46: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	82,  // 47: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
-	15,  // 48: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
-	67,  // 49: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	68,  // 50: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	70,  // 51: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	69,  // 52: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	73,  // 53: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	72,  // 54: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,   // 55: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,   // 56: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,   // 57: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,   // 58: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10,  // 59: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12,  // 60: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14,  // 61: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16,  // 62: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,   // 63: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	76,  // 64: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	83,  // 65: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	84,  // 66: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	85,  // 67: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	86,  // 68: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
-	17,  // 69: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18,  // 70: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19,  // 71: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20,  // 72: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	22,  // 73: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
-	1,   // 74: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	28,  // 75: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	28,  // 76: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	32,  // 77: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	34,  // 78: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	41,  // 79: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	43,  // 80: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	44,  // 81: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	46,  // 82: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	49,  // 83: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	49,  // 84: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	49,  // 85: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	49,  // 86: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	49,  // 87: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	49,  // 88: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,   // 89: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,   // 90: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,   // 91: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
-	1,   // 92: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,   // 93: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	57,  // 94: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	61,  // 95: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	62,  // 96: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	62,  // 97: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	64,  // 98: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	65,  // 99: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
-	87,  // 100: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	88,  // 101: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
-	88,  // 102: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
-	59,  // 103: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
-	60,  // 104: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
-	89,  // 105: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
-	90,  // 106: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
-	91,  // 107: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
-	92,  // 108: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
-	91,  // 109: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
-	93,  // 110: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
-	1,   // 111: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,   // 112: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,   // 113: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,   // 114: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,   // 115: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11,  // 116: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13,  // 117: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,   // 118: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11,  // 119: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	26,  // 120: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,   // 121: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	94,  // 122: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	95,  // 123: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	96,  // 124: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	95,  // 125: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21,  // 126: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21,  // 127: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21,  // 128: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21,  // 129: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	21,  // 130: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
-	27,  // 131: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	30,  // 132: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	31,  // 133: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	33,  // 134: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	38,  // 135: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	42,  // 136: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	42,  // 137: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	45,  // 138: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	47,  // 139: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	50,  // 140: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	51,  // 141: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	52,  // 142: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	53,  // 143: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	54,  // 144: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	55,  // 145: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	56,  // 146: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	58,  // 147: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	97,  // 148: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
-	66,  // 149: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	71,  // 150: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	77,  // 151: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	80,  // 152: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	63,  // 153: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,   // 154: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,   // 155: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,   // 156: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	98,  // 157: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	1,   // 158: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
-	88,  // 159: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
-	89,  // 160: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
-	1,   // 161: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
-	81,  // 162: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
-	90,  // 163: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
-	99,  // 164: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
-	1,   // 165: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
-	93,  // 166: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
-	1,   // 167: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
-	74,  // 168: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	112, // [112:169] is the sub-list for method output_type
-	55,  // [55:112] is the sub-list for method input_type
-	55,  // [55:55] is the sub-list for extension type_name
-	55,  // [55:55] is the sub-list for extension extendee
-	0,   // [0:55] is the sub-list for field type_name
+	76,  // 46: branchyard.v1.ConfigureRequest.committed_bytes:type_name -> branchyard.v1.ConfigureRequest.CommittedBytesEntry
+	15,  // 47: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	83,  // 48: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
+	15,  // 49: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
+	67,  // 50: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	68,  // 51: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	70,  // 52: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	69,  // 53: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	73,  // 54: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	72,  // 55: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,   // 56: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,   // 57: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,   // 58: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,   // 59: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10,  // 60: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12,  // 61: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14,  // 62: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16,  // 63: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,   // 64: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	77,  // 65: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	84,  // 66: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	85,  // 67: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	86,  // 68: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	87,  // 69: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	17,  // 70: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18,  // 71: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19,  // 72: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20,  // 73: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	22,  // 74: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
+	1,   // 75: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	28,  // 76: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	28,  // 77: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	32,  // 78: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	34,  // 79: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	41,  // 80: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	43,  // 81: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	44,  // 82: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	46,  // 83: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	49,  // 84: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	49,  // 85: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	49,  // 86: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	49,  // 87: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	49,  // 88: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	49,  // 89: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,   // 90: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,   // 91: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,   // 92: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
+	1,   // 93: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,   // 94: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	57,  // 95: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	61,  // 96: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	62,  // 97: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	62,  // 98: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	64,  // 99: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	65,  // 100: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
+	88,  // 101: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	89,  // 102: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
+	89,  // 103: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
+	59,  // 104: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
+	60,  // 105: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
+	90,  // 106: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
+	91,  // 107: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
+	92,  // 108: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
+	93,  // 109: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
+	92,  // 110: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
+	94,  // 111: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
+	1,   // 112: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,   // 113: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,   // 114: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,   // 115: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,   // 116: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11,  // 117: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13,  // 118: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,   // 119: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11,  // 120: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	26,  // 121: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,   // 122: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	95,  // 123: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	96,  // 124: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	97,  // 125: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	96,  // 126: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21,  // 127: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21,  // 128: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21,  // 129: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21,  // 130: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21,  // 131: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	27,  // 132: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	30,  // 133: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	31,  // 134: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	33,  // 135: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	38,  // 136: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	42,  // 137: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	42,  // 138: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	45,  // 139: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	47,  // 140: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	50,  // 141: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	51,  // 142: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	52,  // 143: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	53,  // 144: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	54,  // 145: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	55,  // 146: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	56,  // 147: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	58,  // 148: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	98,  // 149: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
+	66,  // 150: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	71,  // 151: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	78,  // 152: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	81,  // 153: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	63,  // 154: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,   // 155: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,   // 156: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,   // 157: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	99,  // 158: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	1,   // 159: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
+	89,  // 160: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
+	90,  // 161: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
+	1,   // 162: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
+	82,  // 163: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
+	91,  // 164: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
+	100, // 165: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
+	1,   // 166: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
+	94,  // 167: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
+	1,   // 168: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
+	74,  // 169: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	113, // [113:170] is the sub-list for method output_type
+	56,  // [56:113] is the sub-list for method input_type
+	56,  // [56:56] is the sub-list for extension type_name
+	56,  // [56:56] is the sub-list for extension extendee
+	0,   // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -6170,7 +6196,7 @@ func file_branchyard_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   75,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,6 +6,7 @@ Whatever may still read a version holds it first.
 | --- | --- | --- |
 | a run from a snapshot, `--resume`, `--auto-apply`, `apply`, `revert` | the oldest version that any attempt reads | one log record |
 | kept changes | the receipt's fork | the record of the run's end |
+| a queued run from a snapshot | the snapshot's version | each commit of its tenant's queue |
 | a backup | all that was retained when it began | a call that stays open, and a minute more |
 | an import, an export, `cat`, `diff` | the version that it reads | its gateway's heartbeats |
 

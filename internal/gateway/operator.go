@@ -56,8 +56,12 @@ func (g *gateway) Configure(ctx context.Context, request *api.ConfigureRequest) 
 	subject := "the history to keep"
 	if name := cmp.Or(request.DrainNode, request.RemoveNode); name != "" {
 		subject = "the node " + name
+	} else if len(request.CommittedBytes) > 0 {
+		subject = "what tenants have used"
 	}
-	change := &pb.Configure{DrainNode: request.DrainNode, RemoveNode: request.RemoveNode, KeepVersions: request.KeepVersions}
+	change := &pb.Configure{
+		DrainNode: request.DrainNode, RemoveNode: request.RemoveNode, KeepVersions: request.KeepVersions, CommittedBytes: request.CommittedBytes,
+	}
 	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, subject), change)
 }
 

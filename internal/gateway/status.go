@@ -36,7 +36,7 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 			status.Tenants = append(status.Tenants, &api.TenantStatus{
 				Name: tenant.Name, Weight: max(tenant.Weight, 1), Paused: tenant.Paused,
 				LiveRuns: used.GetLiveRuns(), Commits: used.GetCommits(), CommitCost: used.GetCommitCost(), CpuUs: used.GetCpuUs(),
-				Bytes: used.GetBytes(), Refused: used.GetRefused(),
+				Bytes: used.GetBytes(), Refused: used.GetRefused(), CommittedBytes: used.GetCommittedBytes(),
 			})
 		}
 	}

@@ -785,7 +785,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`entry` missed pins in a file with CR endings](entry-misses-pins-with-cr-endings.md) | rules | fixed |
 | [`merge-file --json` garbled Latin-1](merge-file-json-garbles-latin1.md) | clients | fixed |
 | [A restarted `--auto-apply` lost the agent's output](restarted-auto-apply-loses-the-agents-output.md) | runs | fixed |
-| [A restored try could not start (open)](restored-try-cannot-start.md) | operator | open |
+| [A queued run lost its snapshot](queued-run-loses-its-snapshot.md) | retain | fixed |
+| [A retired certificate registered after a rotation](retired-certificate-registers.md) | keys | fixed |
+| [A restored try could not start](restored-try-cannot-start.md) | operator | fixed |
 | [A backlog builds after a lost zone](backlog-after-a-lost-zone.md) | load | open |
 | [A large run kept the stores full](large-run-keeps-the-stores-full.md) | store | fixed |
 | [A small store copied shards for ever](small-store-copies-for-ever.md) | store | fixed |
@@ -799,10 +801,12 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A folder's import can lose for ever](folder-import-starves.md) | load | open |
 | [A closed `/cache` stayed closed](closed-cache-stays-closed.md) | workers | fixed |
 | [A rotation stopped a lone worker](rotation-stops-a-lone-worker.md) | operator | fixed |
-| [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | partly fixed |
+| [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | fixed |
 | [A restored snapshot lands an ignored file (open)](restored-snapshot-differs.md) | operator | open |
 | [A restored snapshot cannot be applied (open)](restored-snapshot-cannot-be-applied.md) | operator | open |
 | [A new or deleted file skips its rule's check](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
+| [A restored snapshot cannot be applied](restored-snapshot-cannot-be-applied.md) | operator | fixed |
+| [A new or deleted file skips its rule's check (open)](new-file-skips-rule-check.md) | rules | open |
 | [JSON with a byte order mark and a bare CR stopped merging](marked-json-with-cr-is-refused.md) | rules | fixed |
 | [A dashboard test expected cancelled runs to end in order](dashboard-test-expects-an-order.md) | other | fixed |
 | [A changelog's new subsection left its release](changelog-section-leaves-its-release.md) | merges | fixed |

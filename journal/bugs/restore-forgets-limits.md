@@ -6,6 +6,6 @@
 
 **Cause.** A backup held neither. A restore is the operator's work, which counts against nobody.
 
-**Fix.** The manifest holds `keep_versions`, and a restore sets it last. A tenant's use is open: no call sets it, and `status` does not tell commits' bytes from those of output, which a backup leaves out. It needs a new record in the log.
+**Fix.** The manifest holds `keep_versions`, and a restore sets it last. It also holds each tenant's `committed_bytes`, which `status` now tells from output, and a restore raises the count to that before any quota applies.
 
-**Test.** `faults/operator/restore-forgets-limits.sh`. Its case `bytes` is expected to fail.
+**Test.** `faults/operator/restore-forgets-limits.sh`, with its case `bytes`.

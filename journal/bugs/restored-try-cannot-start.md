@@ -1,4 +1,4 @@
-# A restored try could not start (open)
+# A restored try could not start
 
 **Who found it.** A tester of the operator's tools, a model that wrote none of the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A backup has neither such a snapshot nor its family's marker.
 
-**Fix.** None. The backup could end such runs itself, but ahead of their predecessors, which would let their dependents start early. Backing up the markers needs a new part in the format.
+**Fix.** A backup marks such runs in their stored batch. The restored queue gives each its `already_done` receipt when its turn comes, so predecessors still go first. A run that is not queued is still told that there is no such snapshot.
 
-**Test.** `faults/operator/restored-try-cannot-start.sh`, which is expected to fail.
+**Test.** `faults/operator/restored-try-cannot-start.sh`.

@@ -53,6 +53,8 @@ type manifest struct {
 	HadSecrets []string `json:"had_secrets,omitempty"`
 	// KeepVersions is the setting of retain. Zero keeps all.
 	KeepVersions uint64 `json:"keep_versions,omitempty"`
+	// CommittedBytes has what each tenant's commits had counted against its quota.
+	CommittedBytes map[string]uint64 `json:"committed_bytes,omitempty"`
 
 	policy *api.Policy
 	oldest *uint64 // of the history that is held
@@ -134,12 +136,12 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	status, err := cluster.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
 	for {
 		head, err := cluster.Head(ctx)
+		if err != nil {
+			return nil, err
+		}
+		status, err := cluster.Status(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -165,9 +167,20 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 				}
 				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
-			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, policy, oldest}, err
+			used := committedBytes(status)
+			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, used, policy, oldest}, err
 		}
 	}
+}
+
+func committedBytes(status *api.Status) map[string]uint64 {
+	used := map[string]uint64{}
+	for _, tenant := range status.Tenants {
+		if tenant.CommittedBytes > 0 {
+			used[tenant.Name] = tenant.CommittedBytes
+		}
+	}
+	return used
 }
 
 func holdHistory(ctx context.Context, cluster *client.Client) (oldest *uint64, err error) {

@@ -128,7 +128,7 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 	if err := b.restoreSnapshots(ctx, cluster); err != nil {
 		return err
 	}
-	var failures []error
+	failures := []error{b.restoreUse(ctx, cluster)}
 	for _, tenant := range b.manifest.Tenants {
 		b.pauseUntilSecrets(tenant)
 		if _, err := cluster.SetTenant(ctx, tenant); err != nil {
@@ -141,6 +141,17 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 		}
 	}
 	return errors.Join(append(failures, b.restoreQueue(ctx, cluster), b.restoreRetention(ctx, cluster))...)
+}
+
+// restoreUse has tenants' earlier commits count against their quotas, as the restore's own do not.
+func (b *Backup) restoreUse(ctx context.Context, cluster *client.Client) error {
+	if len(b.manifest.CommittedBytes) == 0 {
+		return nil
+	}
+	if err := cluster.Configure(ctx, &api.ConfigureRequest{CommittedBytes: b.manifest.CommittedBytes}); err != nil {
+		return fmt.Errorf("the data is restored, but tenants' earlier commits do not count against --max-bytes: %w", err)
+	}
+	return nil
 }
 
 // restoreRetention comes last, so that nothing is freed before the queued runs that need it are there.

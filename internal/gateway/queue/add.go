@@ -241,7 +241,10 @@ func (t *scheduler) append(c *campaign, batches []schedule.Batch, parallel *uint
 	if err := t.reserve(c, runs, links, len(batches)); err != nil {
 		return err
 	}
-	err := t.storeBatches(c, batches, runs, parallel)
+	err := t.holdSnapshots(c, batches)
+	if err == nil {
+		err = t.storeBatches(c, batches, runs, parallel)
+	}
 	t.mutex.Lock()
 	if t.reserved -= runs; err != nil {
 		t.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -45,6 +46,8 @@ func (s *Service) BackUp(ctx context.Context, version uint64, entry *pb.Entry) (
 	switch {
 	case tenantOf(entry.Name) == "":
 		return nil, nil
+	case strings.HasPrefix(entry.Name, batchPrefix) && path.Base(entry.Name) == specsPart:
+		return s.backUpSpecs(ctx, version, entry)
 	case !strings.HasPrefix(entry.Name, openPrefix):
 		return []*api.QueueValue{backupValue(entry.Name, entry.Content)}, nil
 	}
@@ -65,6 +68,37 @@ func (s *Service) BackUp(ctx context.Context, version uint64, entry *pb.Entry) (
 		values = append(values, backupValue(m.Key, m.Value))
 	}
 	return values, nil
+}
+
+// backUpSpecs marks the runs of a batch that start from a snapshot whose family had landed at a version.
+func (s *Service) backUpSpecs(ctx context.Context, version uint64, entry *pb.Entry) ([]*api.QueueValue, error) {
+	specs, tenant := &pb.QueueSpecs{}, tenantOf(entry.Name)
+	if err := decode(entry, specs); err != nil {
+		return nil, err
+	}
+	from, err := snapshotsOf(specs)
+	if err != nil {
+		return nil, err
+	}
+	snapshots, err := s.findSnapshots(ctx, tenant, from)
+	if err != nil || len(snapshots) == 0 {
+		return []*api.QueueValue{backupValue(entry.Name, entry.Content)}, err
+	}
+	markers := make([]string, len(snapshots))
+	for i, snapshot := range snapshots {
+		markers[i] = access.FamilyMarker(access.FamilyOf(snapshot.ID))
+	}
+	entries, err := s.cluster.Get(ctx, tenant, version, markers...)
+	landed := map[string]bool{}
+	for i, marker := range entries {
+		landed[snapshots[i].ID] = marker.Kind == pb.Entry_VALUE
+	}
+	for offset, id := range from {
+		if landed[id] {
+			specs.Landed = append(specs.Landed, uint32(offset))
+		}
+	}
+	return []*api.QueueValue{backupValue(entry.Name, put(entry.Name, specs).Value)}, err
 }
 
 // storageAt is a Storage whose head stays at one version.
@@ -142,6 +176,9 @@ func (s *Service) Restore(ctx context.Context, request *api.RestoreQueueRequest)
 	commit := &pb.Commit{Reads: []keys.Key{keys.Context(rootKey)}}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		commit.Mutations = append(commit.Mutations, &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: values[key]})
+	}
+	if err := holdRestored(commit); err != nil {
+		return failure(connect.CodeInvalidArgument, "a campaign in the backup cannot be read: %w", err)
 	}
 	err := s.cluster.Commit(api.DefaultTenant, false, func(fork uint64) (*pb.Commit, error) {
 		return commit, s.checkNeverQueued(ctx, fork, request.Id)

@@ -159,7 +159,14 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 		if ending := t.endingOf(c, f.run); ending != nil {
 			return t.endSurely(c, f.run, ending), nil
 		}
-		spec, err := t.spec(c, f.run)
+		var spec *api.RunSpec
+		specs, err := t.specsOf(c, f.run)
+		if err == nil && slices.Contains(specs.Landed, uint32(f.run.Offset)) {
+			detail := "The work of its snapshot had landed before the cluster was restored."
+			return t.endSurely(c, f.run, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonAlreadyDone, Detail: detail}), nil
+		} else if err == nil {
+			spec, err = t.spec(c, f.run)
+		}
 		var receipt *api.Receipt
 		if err == nil {
 			receipt, err = t.cluster.Run(ctx, Start{

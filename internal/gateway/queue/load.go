@@ -36,6 +36,7 @@ func (t *scheduler) load() ([]*scan, error) {
 	}
 	var scans []*scan
 	for _, header := range headers {
+		t.writer.holds.note(header)
 		c, err := t.read(t.ctx, header)
 		if err != nil {
 			return nil, err

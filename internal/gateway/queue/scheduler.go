@@ -235,8 +235,22 @@ type specsRead struct {
 	err   error
 }
 
-// spec returns what a run asks for. Runs of one batch share a read.
+// spec returns what a run asks for.
 func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
+	specs, err := t.specsOf(c, run)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := schedule.Spec(specs, run)
+	if err != nil {
+		return nil, err
+	}
+	spec.Tenant = t.tenant
+	return spec, nil
+}
+
+// specsOf returns a run's batch. Runs of one batch share a read.
+func (t *scheduler) specsOf(c *campaign, run schedule.Run) (*pb.QueueSpecs, error) {
 	t.mutex.Lock()
 	key := specsKey{c.Name(), c.Created(), run.Batch}
 	read, _ := t.specs.Get(key)
@@ -252,15 +266,7 @@ func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
 	if !t.runtime.Receive(t.ctx, read.done) {
 		return nil, errMoved
 	}
-	if read.err != nil {
-		return nil, read.err
-	}
-	spec, err := schedule.Spec(&read.specs, run)
-	if err != nil {
-		return nil, err
-	}
-	spec.Tenant = t.tenant
-	return spec, nil
+	return &read.specs, read.err
 }
 
 func (t *scheduler) readSpecs(place Place, key specsKey, read *specsRead) {

@@ -35,6 +35,7 @@ type fakeCluster struct {
 	sent           []string
 	values         map[string][]byte
 	receipts       map[string]*api.Receipt
+	held           *uint64
 }
 
 func newFakeCluster() *fakeCluster {
@@ -120,6 +121,9 @@ func (f *fakeCluster) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit,
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.version++
+	for _, hold := range commit.QueueHolds {
+		f.held = hold.Version
+	}
 	for _, m := range commit.Mutations {
 		f.values[m.Key] = m.Value
 		if m.Op == pb.Mutation_DELETE_CONTEXT {

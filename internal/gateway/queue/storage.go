@@ -164,10 +164,11 @@ type writer struct {
 
 	turn  lock
 	token string
+	holds holds
 }
 
 func newWriter(runtime tasks.Runtime, storage Storage, tenant string) *writer {
-	return &writer{runtime: runtime, storage: storage, tenant: tenant, id: runtime.Text(), turn: newLock(runtime, 1)}
+	return &writer{runtime: runtime, storage: storage, tenant: tenant, id: runtime.Text(), turn: newLock(runtime, 1), holds: holds{}}
 }
 
 // takeOver makes it the successor of whichever writer was the last, as of a version.
@@ -198,6 +199,10 @@ func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutati
 	defer w.turn.release()
 	next, tokenKey := w.id+w.runtime.Text(), tokenPrefix+w.tenant
 	mutations = append(mutations, putToken(tokenKey, next))
+	holds, err := w.holds.after(mutations)
+	if err != nil {
+		return err
+	}
 	prepare := func(fork uint64) (*pb.Commit, error) {
 		token, err := w.readToken(ctx, fork)
 		switch {
@@ -208,14 +213,14 @@ func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutati
 		case token != w.token:
 			return nil, errSuperseded
 		}
-		return &pb.Commit{Reads: []keys.Key{keys.Context(tokenKey)}, Mutations: mutations}, nil
+		return &pb.Commit{Reads: []keys.Key{keys.Context(tokenKey)}, Mutations: mutations, QueueHolds: holds.of(w.tenant)}, nil
 	}
 	for first := true; ; first = false {
 		err := w.storage.Commit(w.tenant, charged, prepare)
 		_, refused := errors.AsType[Refused](err)
 		switch {
 		case err == nil || errors.Is(err, errLanded):
-			w.token = next
+			w.token, w.holds = next, holds
 			return nil
 		case refused && first, errors.Is(err, errSuperseded), connect.CodeOf(err) == connect.CodeInvalidArgument:
 			return err

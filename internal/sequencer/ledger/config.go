@@ -84,6 +84,9 @@ func (s *State) applyReconfigured(change *pb.Reconfigured) {
 	if change.KeepVersions != nil {
 		config.KeepVersions = *change.KeepVersions
 	}
+	for name, bytes := range change.CommittedBytes {
+		s.tenants[name].bytes = max(s.tenants[name].bytes, bytes)
+	}
 	s.setConfig(config)
 }
 

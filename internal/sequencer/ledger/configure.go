@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/sequencer/placement"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -40,6 +42,8 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 		err = l.setImage(change.SetImage)
 	case change.Trust != nil:
 		err = l.changeTrust(change.Trust)
+	case len(change.CommittedBytes) > 0:
+		err = l.raiseCommittedBytes(change.CommittedBytes)
 	case change.KeepVersions != nil && *change.KeepVersions != l.state.config.KeepVersions:
 		l.reconfigure(&pb.Reconfigured{KeepVersions: change.KeepVersions})
 	}
@@ -51,6 +55,21 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 		response.Status = pb.Response_CONFLICT
 	}
 	return response
+}
+
+func (l *Leader) raiseCommittedBytes(used map[string]uint64) error {
+	if !upgrade.Complete(l.state.config) {
+		return errors.New("some nodes have an older version, which cannot restore what tenants have used: upgrade or remove them first")
+	}
+	for name, bytes := range used {
+		if l.state.tenants[name] == nil {
+			return fmt.Errorf("there is no tenant %.100q", name)
+		} else if bytes > math.MaxInt64 { // or later commits could wrap it round
+			return fmt.Errorf("tenant %s cannot have used %d bytes", name, bytes)
+		}
+	}
+	l.reconfigure(&pb.Reconfigured{CommittedBytes: used})
+	return nil
 }
 
 func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {

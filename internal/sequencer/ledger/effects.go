@@ -51,7 +51,9 @@ type prepared struct {
 
 // submitted returns the parts of a commit that a caller may set.
 func submitted(c *pb.Commit) *pb.Commit {
-	return &pb.Commit{Fork: c.Fork, Reads: c.Reads, Mutations: c.Mutations, Chunks: c.Chunks, Policy: c.Policy, Searches: c.Searches}
+	return &pb.Commit{
+		Fork: c.Fork, Reads: c.Reads, Mutations: c.Mutations, Chunks: c.Chunks, Policy: c.Policy, Searches: c.Searches, QueueHolds: c.QueueHolds,
+	}
 }
 
 func prepare(commit *pb.Commit) prepared {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -27,7 +28,20 @@ func (s *State) keepFork(fork uint64) {
 	marks.KeptForks, s.marks = forks, marks
 }
 
-// advanceHorizon gives up the history that the cluster need not retain, and that no live run, kept change or export reads.
+// holdForQueue replaces a tenant's hold. A sequencer of release 0.4 would not, so there are none while one may serve.
+func (s *State) holdForQueue(hold *pb.QueueHold) {
+	if !upgrade.Complete(s.config) {
+		return
+	}
+	marks := s.marks.CloneVT() // as in keepFork
+	marks.QueueHolds = slices.DeleteFunc(marks.QueueHolds, func(h *pb.QueueHold) bool { return h.Tenant == hold.Tenant })
+	if hold.Version != nil {
+		marks.QueueHolds = append(marks.QueueHolds, hold.CloneVT())
+	}
+	s.marks = marks
+}
+
+// advanceHorizon gives up the history that the cluster need not retain, and that no run, kept change or export reads.
 func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 	s := l.state
 	keep := s.config.KeepVersions
@@ -41,6 +55,9 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 		horizon = min(horizon, marks.KeptForks[0].Fork)
 	}
 	marks.OldestPin = l.nodes.pins.oldest(horizon, l.clock)
+	for _, hold := range marks.QueueHolds {
+		horizon = l.nodes.pins.retainFrom(hold.GetVersion())
+	}
 	if marks.OldestPin != nil {
 		horizon = min(horizon, *marks.OldestPin)
 	}

@@ -50,7 +50,7 @@ func (nm *nodeManager) recentUse() []*pb.TenantUse {
 			t := nm.state.tenants[settings.Name]
 			nm.use = append(nm.use, &pb.TenantUse{
 				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.usedBytes(),
-				LiveRuns: uint32(t.live), Refused: t.refused, CommitLag: float32(t.lag()),
+				LiveRuns: uint32(t.live), Refused: t.refused, CommitLag: float32(t.lag()), CommittedBytes: t.bytes,
 			})
 		}
 	}

@@ -96,6 +96,8 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	switch {
 	case known == nil && s.wasRemoved(node.Name):
 		return invalid(fmt.Errorf("%s was removed from the cluster: stop it, and use `branchyard node add` for a new node", node.Name))
+	case node.Generation < s.config.Trust.GetOldestGeneration(): // whoever took its call may not have heard yet
+		return invalid(fmt.Errorf("the certificate of %s has been retired: start it with its new file, or a new join token", node.Name))
 	case fresh && (!beat.First || known != nil && beat.Replaces != known.Incarnation):
 		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.GetIncarnation()}
 	case !fresh && known.Lost && known.Role == roleWorker && !beat.First:

@@ -64,3 +64,10 @@ func (p *pins) oldest(unpinned uint64, now time.Duration) (version *uint64) {
 	}
 	return version
 }
+
+// retainFrom follows oldest. It keeps a version for as long as a pin could, but as history that a backup must hold too.
+// It returns where the horizon could then be without pins.
+func (p *pins) retainFrom(version uint64) uint64 {
+	p.unpinned = min(p.unpinned, max(version, p.floor))
+	return p.unpinned
+}

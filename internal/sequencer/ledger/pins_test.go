@@ -110,3 +110,32 @@ func TestBackupsHoldWhatIsRetainedAndNotEachOthersPins(t *testing.T) {
 	c.pass(pinGrace / 2)
 	same(t, c.follower.marks.Horizon, 6)
 }
+
+func TestAQueuesHoldOutlastsEveryGatewayAndLeader(t *testing.T) {
+	c := newCluster(t, Options{})
+	hold := func(tenant string, version *uint64) {
+		holds := []*pb.QueueHold{{Tenant: tenant, Version: version}}
+		c.start(fmt.Sprint("v", c.follower.head)).submitAll(&pb.Submit{Commit: &pb.Commit{QueueHolds: holds}}).commits()
+	}
+	c.commitSome(5)
+	hold("red", new(uint64(2)))
+	hold("blue", new(uint64(4)))
+	c.configure(&pb.Configure{KeepVersions: new(uint64(1))}).ok()
+	c.failOver()
+	c.pass(2 * pinGrace)
+	same(t, c.follower.marks.Horizon, 2)
+	hold("red", nil)
+	c.commitSome(1)
+	same(t, c.follower.marks.Horizon, 4)
+	hold("blue", nil)
+	c.pass(2 * pinGrace)
+	same(t, c.follower.marks.Horizon, c.follower.head-1)
+}
+
+func TestNoQueueHoldsAVersionForEver(t *testing.T) {
+	p := newPins(&pb.Marks{})
+	for day, want := range []uint64{5, 10, 110, 210} {
+		p.oldest(uint64(day)*100+10, time.Duration(day)*limits.MaxTimeout)
+		same(t, p.retainFrom(5), want)
+	}
+}

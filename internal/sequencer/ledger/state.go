@@ -175,6 +175,9 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 	if !e.plain || slices.ContainsFunc(e.changed, s.editedFiles.mayHave) {
 		s.applyToEdits(own)
 	}
+	for _, hold := range commit.QueueHolds {
+		s.holdForQueue(hold)
+	}
 	if commit.Policy != nil {
 		s.markChanged([]keys.Key{keys.Policy()})
 		config := s.nextConfig()

@@ -245,6 +245,21 @@ func (b *Branch) Finished() {
 	b.debts, b.space.dropped = debts{}, 0
 }
 
+// FinishedUntold is Finished for a program that has not heard of the branch's debts. Only the writes that were dropped for
+// those are still missing. Any other was handed back earlier, and the program has done without it.
+func (b *Branch) FinishedUntold() {
+	b.mu.Lock()
+	defer b.leave()
+	if !b.hasUntold() || b.asMade {
+		return
+	}
+	missing := map[string]bool{}
+	for _, d := range b.forgotten {
+		missing[d.Path] = missing[d.Path] || d.Dropped
+	}
+	maps.DeleteFunc(b.dropped, func(name string, d *pb.Dropped) bool { return !missing[name] && !d.Shown })
+}
+
 // writtenNames returns what mutations write, as a repair names it. Taking a message is no write.
 func writtenNames(mutations []*pb.Mutation) map[string]bool {
 	names := make(map[string]bool, len(mutations))

@@ -3,7 +3,6 @@ package lifecycle
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/branchyard/branchyard/internal/worker/builtin"
@@ -17,12 +16,6 @@ import (
 // A run that takes a snapshot, the runs that start from it, and those that start from theirs, are one family. Any two
 // of them may hold the same effects, so at most one lands. Each commit of a family reads that the family's marker is
 // missing, and sets it. The marker is added to the commit and is no part of the branch, so no repair can drop it.
-
-// SnapshotPrefix begins the id of every snapshot.
-const SnapshotPrefix = "snap-"
-
-// MarkerOf returns the context key that is set once a snapshot's family has landed.
-func MarkerOf(snapshot string) string { return access.FamilyMarker(familyOf(snapshot)) }
 
 // A family is a run's name for its own, once it has one. It is safe for concurrent use.
 type family struct {
@@ -46,12 +39,6 @@ func (f *family) join(name string) {
 func (f *family) withoutMarker(stale []*pb.Stale) []*pb.Stale {
 	marker := keys.Context(access.FamilyMarker(f.String()))
 	return slices.DeleteFunc(stale, func(s *pb.Stale) bool { return s.Key == marker })
-}
-
-// familyOf returns the family that a snapshot's id names.
-func familyOf(snapshot string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(snapshot, SnapshotPrefix), "-")
-	return name
 }
 
 // checkNotLanded ends the run if another of its family had landed by a version.

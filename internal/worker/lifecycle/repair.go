@@ -80,6 +80,8 @@ func (s *session) sealWork() error {
 	}
 	if s.finished = len(s.branch.Owed()) == 0; s.finished {
 		s.branch.Finished()
+	} else {
+		s.branch.FinishedUntold()
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ func (r *Run) noteOrigin(accepted *pb.Start) {
 		r.moves.Store(move.Number)
 	}
 	for _, snapshot := range [...]string{r.spec.FromSnapshot, accepted.Snapshot, r.request.GetMove().GetSnapshot()} {
-		r.family.join(familyOf(snapshot))
+		r.family.join(access.FamilyOf(snapshot))
 	}
 	if r.request.Restored {
 		r.family.join(access.FamilyFoundedBy(r.spec.Id))

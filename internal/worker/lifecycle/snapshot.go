@@ -176,7 +176,7 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 	if err != nil {
 		return "", 0, err
 	}
-	id = SnapshotPrefix + s.family.String() + "-" + s.snapshotIDs.next()
+	id = access.SnapshotPrefix + s.family.String() + "-" + s.snapshotIDs.next()
 	holder, err := s.acceptHolder(id)
 	if err != nil {
 		return "", 0, err

@@ -19,7 +19,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/searchclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
@@ -42,7 +42,7 @@ func (c Converter) Export(
 	request *api.BackupRequest, visit func(*api.SnapshotPart) error,
 ) error {
 	at := stores.At(api.DefaultTenant, request.At)
-	all, err := at.KeptRuns(ctx, lifecycle.SnapshotPrefix, index)
+	all, err := at.KeptRuns(ctx, access.SnapshotPrefix, index)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (c Converter) Export(
 	for ids := range slices.Chunk(all, lookupBatch) {
 		markers := make([]string, len(ids))
 		for i, id := range ids {
-			markers[i] = lifecycle.MarkerOf(id)
+			markers[i] = access.FamilyMarker(access.FamilyOf(id))
 		}
 		landed, err := at.ContextEntries(ctx, markers)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 )
 
 // AppliedMarker returns the context key that is set by the one commit which lands a run's kept changes.
@@ -22,4 +23,13 @@ func FamilyMarker(family string) string { return MarkerPrefix + "landed/" + fami
 func FamilyFoundedBy(run string) string {
 	sum := sha256.Sum256([]byte(run))
 	return hex.EncodeToString(sum[:8])
+}
+
+// SnapshotPrefix begins the id of every snapshot.
+const SnapshotPrefix = "snap-"
+
+// FamilyOf returns the family that a snapshot's id names.
+func FamilyOf(snapshot string) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(snapshot, SnapshotPrefix), "-")
+	return name
 }

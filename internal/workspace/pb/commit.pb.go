@@ -335,7 +335,9 @@ type Commit struct {
 	// Set when the commit replaces the merge policy.
 	Policy *string `protobuf:"bytes,7,opt,name=policy,proto3,oneof" json:"policy,omitempty"`
 	// Each gave the agent the result that it has at the version before this one.
-	Searches      []*Search `protobuf:"bytes,20,rep,name=searches,proto3" json:"searches,omitempty"`
+	Searches []*Search `protobuf:"bytes,20,rep,name=searches,proto3" json:"searches,omitempty"`
+	// Set by a write to the queue. Each replaces its tenant's last.
+	QueueHolds    []*QueueHold `protobuf:"bytes,30,rep,name=queue_holds,json=queueHolds,proto3" json:"queue_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,67 @@ func (x *Commit) GetSearches() []*Search {
 	return nil
 }
 
+func (x *Commit) GetQueueHolds() []*QueueHold {
+	if x != nil {
+		return x.QueueHolds
+	}
+	return nil
+}
+
+// A QueueHold keeps the snapshots that a tenant's queued runs start from.
+type QueueHold struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The oldest version that they need, if any.
+	Version       *uint64 `protobuf:"varint,2,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueHold) Reset() {
+	*x = QueueHold{}
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueHold) ProtoMessage() {}
+
+func (x *QueueHold) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueHold.ProtoReflect.Descriptor instead.
+func (*QueueHold) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QueueHold) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *QueueHold) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
 // End is a run's last record.
 type End struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +519,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +531,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +544,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *End) GetSerial() uint64 {
@@ -584,7 +647,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +659,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +672,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Chunk) GetSerial() uint64 {
@@ -676,7 +739,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x0eDELETE_CONTEXT\x10\x06\x12\x0f\n" +
 	"\vADD_COUNTER\x10\a\x12\b\n" +
 	"\x04SEND\x10\b\x12\v\n" +
-	"\aRECEIVE\x10\t\"\x94\x02\n" +
+	"\aRECEIVE\x10\t\"\xd4\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x14\n" +
@@ -685,8 +748,15 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06chunks\x18\x06 \x01(\rR\x06chunks\x12\x1b\n" +
 	"\x06policy\x18\a \x01(\tH\x00R\x06policy\x88\x01\x01\x126\n" +
-	"\bsearches\x18\x14 \x03(\v2\x1a.branchyard.cluster.SearchR\bsearchesB\t\n" +
-	"\a_policy\"\xcb\x03\n" +
+	"\bsearches\x18\x14 \x03(\v2\x1a.branchyard.cluster.SearchR\bsearches\x12>\n" +
+	"\vqueue_holds\x18\x1e \x03(\v2\x1d.branchyard.cluster.QueueHoldR\n" +
+	"queueHoldsB\t\n" +
+	"\a_policy\"N\n" +
+	"\tQueueHold\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
+	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"\xcb\x03\n" +
 	"\x03End\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
@@ -721,34 +791,36 @@ func file_branchyard_cluster_commit_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_commit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_branchyard_cluster_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_branchyard_cluster_commit_proto_goTypes = []any{
 	(Mutation_Op)(0),    // 0: branchyard.cluster.Mutation.Op
 	(*Body)(nil),        // 1: branchyard.cluster.Body
 	(*Mutation)(nil),    // 2: branchyard.cluster.Mutation
 	(*Commit)(nil),      // 3: branchyard.cluster.Commit
-	(*End)(nil),         // 4: branchyard.cluster.End
-	(*Chunk)(nil),       // 5: branchyard.cluster.Chunk
-	(*Edit)(nil),        // 6: branchyard.cluster.Edit
-	(*Search)(nil),      // 7: branchyard.cluster.Search
-	(*api.Receipt)(nil), // 8: branchyard.v1.Receipt
+	(*QueueHold)(nil),   // 4: branchyard.cluster.QueueHold
+	(*End)(nil),         // 5: branchyard.cluster.End
+	(*Chunk)(nil),       // 6: branchyard.cluster.Chunk
+	(*Edit)(nil),        // 7: branchyard.cluster.Edit
+	(*Search)(nil),      // 8: branchyard.cluster.Search
+	(*api.Receipt)(nil), // 9: branchyard.v1.Receipt
 }
 var file_branchyard_cluster_commit_proto_depIdxs = []int32{
 	0,  // 0: branchyard.cluster.Mutation.op:type_name -> branchyard.cluster.Mutation.Op
 	1,  // 1: branchyard.cluster.Mutation.body:type_name -> branchyard.cluster.Body
-	6,  // 2: branchyard.cluster.Mutation.edit:type_name -> branchyard.cluster.Edit
+	7,  // 2: branchyard.cluster.Mutation.edit:type_name -> branchyard.cluster.Edit
 	2,  // 3: branchyard.cluster.Commit.mutations:type_name -> branchyard.cluster.Mutation
-	7,  // 4: branchyard.cluster.Commit.searches:type_name -> branchyard.cluster.Search
-	8,  // 5: branchyard.cluster.End.receipt:type_name -> branchyard.v1.Receipt
-	3,  // 6: branchyard.cluster.End.commit:type_name -> branchyard.cluster.Commit
-	1,  // 7: branchyard.cluster.End.output:type_name -> branchyard.cluster.Body
-	1,  // 8: branchyard.cluster.End.kept_changes:type_name -> branchyard.cluster.Body
-	2,  // 9: branchyard.cluster.Chunk.mutations:type_name -> branchyard.cluster.Mutation
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 4: branchyard.cluster.Commit.searches:type_name -> branchyard.cluster.Search
+	4,  // 5: branchyard.cluster.Commit.queue_holds:type_name -> branchyard.cluster.QueueHold
+	9,  // 6: branchyard.cluster.End.receipt:type_name -> branchyard.v1.Receipt
+	3,  // 7: branchyard.cluster.End.commit:type_name -> branchyard.cluster.Commit
+	1,  // 8: branchyard.cluster.End.output:type_name -> branchyard.cluster.Body
+	1,  // 9: branchyard.cluster.End.kept_changes:type_name -> branchyard.cluster.Body
+	2,  // 10: branchyard.cluster.Chunk.mutations:type_name -> branchyard.cluster.Mutation
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_commit_proto_init() }
@@ -759,13 +831,14 @@ func file_branchyard_cluster_commit_proto_init() {
 	file_branchyard_cluster_edit_proto_init()
 	file_branchyard_cluster_search_proto_init()
 	file_branchyard_cluster_commit_proto_msgTypes[2].OneofWrappers = []any{}
+	file_branchyard_cluster_commit_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_commit_proto_rawDesc), len(file_branchyard_cluster_commit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1058,7 +1058,9 @@ type Marks struct {
 	// Kept changes are read against their fork, so that stays until they are collected. Both fields rise along the list.
 	KeptForks []*KeptFork `protobuf:"bytes,6,rep,name=kept_forks,json=keptForks,proto3" json:"kept_forks,omitempty"`
 	// The oldest version that a long read was using, for the next leader.
-	OldestPin     *uint64 `protobuf:"varint,90,opt,name=oldest_pin,json=oldestPin,proto3,oneof" json:"oldest_pin,omitempty"`
+	OldestPin *uint64 `protobuf:"varint,90,opt,name=oldest_pin,json=oldestPin,proto3,oneof" json:"oldest_pin,omitempty"`
+	// Those that have a version.
+	QueueHolds    []*QueueHold `protobuf:"bytes,91,rep,name=queue_holds,json=queueHolds,proto3" json:"queue_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1144,13 @@ func (x *Marks) GetOldestPin() uint64 {
 	return 0
 }
 
+func (x *Marks) GetQueueHolds() []*QueueHold {
+	if x != nil {
+		return x.QueueHolds
+	}
+	return nil
+}
+
 // A KeptFork is the oldest fork of the runs that kept changes and ended up to a head.
 type KeptFork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1211,8 +1220,10 @@ type Reconfigured struct {
 	SetImage *api.Image `protobuf:"bytes,120,opt,name=set_image,json=setImage,proto3" json:"set_image,omitempty"`
 	// Raises Trust.oldest_release.
 	OldestRelease uint32 `protobuf:"varint,90,opt,name=oldest_release,json=oldestRelease,proto3" json:"oldest_release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Raises what the commits of each named tenant count against its quota.
+	CommittedBytes map[string]uint64 `protobuf:"bytes,91,rep,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reconfigured) Reset() {
@@ -1306,6 +1317,13 @@ func (x *Reconfigured) GetOldestRelease() uint32 {
 		return x.OldestRelease
 	}
 	return 0
+}
+
+func (x *Reconfigured) GetCommittedBytes() map[string]uint64 {
+	if x != nil {
+		return x.CommittedBytes
+	}
+	return nil
 }
 
 // Fenced says that a call with a Fence was decided. It has hashes of the fence's texts.
@@ -1732,7 +1750,7 @@ type LedgerSnapshot_TenantTotals struct {
 
 func (x *LedgerSnapshot_TenantTotals) Reset() {
 	*x = LedgerSnapshot_TenantTotals{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1762,7 @@ func (x *LedgerSnapshot_TenantTotals) String() string {
 func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
 
 func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1824,7 @@ type LedgerSnapshot_Charge struct {
 
 func (x *LedgerSnapshot_Charge) Reset() {
 	*x = LedgerSnapshot_Charge{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1836,7 @@ func (x *LedgerSnapshot_Charge) String() string {
 func (*LedgerSnapshot_Charge) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +1958,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xad\x02\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xed\x02\n" +
 	"\x05Marks\x12+\n" +
 	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
 	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
@@ -1951,11 +1969,13 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
 	"kept_forks\x18\x06 \x03(\v2\x1c.branchyard.cluster.KeptForkR\tkeptForks\x12\"\n" +
 	"\n" +
-	"oldest_pin\x18Z \x01(\x04H\x00R\toldestPin\x88\x01\x01B\r\n" +
+	"oldest_pin\x18Z \x01(\x04H\x00R\toldestPin\x88\x01\x01\x12>\n" +
+	"\vqueue_holds\x18[ \x03(\v2\x1d.branchyard.cluster.QueueHoldR\n" +
+	"queueHoldsB\r\n" +
 	"\v_oldest_pin\"2\n" +
 	"\bKeptFork\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xb6\x03\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xd8\x04\n" +
 	"\fReconfigured\x123\n" +
 	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
@@ -1968,7 +1988,11 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\vforget_node\x18\x1f \x01(\tR\n" +
 	"forgetNode\x121\n" +
 	"\tset_image\x18x \x01(\v2\x14.branchyard.v1.ImageR\bsetImage\x12%\n" +
-	"\x0eoldest_release\x18Z \x01(\rR\roldestReleaseB\x10\n" +
+	"\x0eoldest_release\x18Z \x01(\rR\roldestRelease\x12]\n" +
+	"\x0fcommitted_bytes\x18[ \x03(\v24.branchyard.cluster.Reconfigured.CommittedBytesEntryR\x0ecommittedBytes\x1aA\n" +
+	"\x13CommittedBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
 	"\x0e_keep_versions\"H\n" +
 	"\x06Fenced\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +
@@ -2033,7 +2057,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -2051,22 +2075,24 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),              // 13: branchyard.cluster.LedgerSnapshot
 	(*RunSnapshot)(nil),                 // 14: branchyard.cluster.RunSnapshot
 	(*ChunkSummary)(nil),                // 15: branchyard.cluster.ChunkSummary
-	(*LedgerSnapshot_TenantTotals)(nil), // 16: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Charge)(nil),       // 17: branchyard.cluster.LedgerSnapshot.Charge
-	(*End)(nil),                         // 18: branchyard.cluster.End
-	(*Chunk)(nil),                       // 19: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 20: branchyard.v1.Conflict
-	(*Node)(nil),                        // 21: branchyard.cluster.Node
-	(*Shard)(nil),                       // 22: branchyard.cluster.Shard
-	(*api.Tenant)(nil),                  // 23: branchyard.v1.Tenant
-	(*api.TrustChange)(nil),             // 24: branchyard.v1.TrustChange
-	(*api.Image)(nil),                   // 25: branchyard.v1.Image
-	(*Config)(nil),                      // 26: branchyard.cluster.Config
+	nil,                                 // 16: branchyard.cluster.Reconfigured.CommittedBytesEntry
+	(*LedgerSnapshot_TenantTotals)(nil), // 17: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Charge)(nil),       // 18: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 19: branchyard.cluster.End
+	(*Chunk)(nil),                       // 20: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 21: branchyard.v1.Conflict
+	(*QueueHold)(nil),                   // 22: branchyard.cluster.QueueHold
+	(*Node)(nil),                        // 23: branchyard.cluster.Node
+	(*Shard)(nil),                       // 24: branchyard.cluster.Shard
+	(*api.Tenant)(nil),                  // 25: branchyard.v1.Tenant
+	(*api.TrustChange)(nil),             // 26: branchyard.v1.TrustChange
+	(*api.Image)(nil),                   // 27: branchyard.v1.Image
+	(*Config)(nil),                      // 28: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	18, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	19, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	19, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	20, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	5,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	6,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
@@ -2078,30 +2104,32 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	3,  // 11: branchyard.cluster.Record.orphaned:type_name -> branchyard.cluster.Orphaned
 	4,  // 12: branchyard.cluster.Record.restarted:type_name -> branchyard.cluster.Restarted
 	2,  // 13: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
-	20, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	21, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
 	2,  // 15: branchyard.cluster.Held.amended:type_name -> branchyard.cluster.Accepted
 	10, // 16: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
-	21, // 17: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	22, // 18: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	23, // 19: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	24, // 20: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
-	25, // 21: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
-	9,  // 22: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	26, // 23: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	16, // 24: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	12, // 25: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	2,  // 26: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 27: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	20, // 28: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 29: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 30: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	15, // 31: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	17, // 32: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 17: branchyard.cluster.Marks.queue_holds:type_name -> branchyard.cluster.QueueHold
+	23, // 18: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	24, // 19: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	25, // 20: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	26, // 21: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
+	27, // 22: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
+	16, // 23: branchyard.cluster.Reconfigured.committed_bytes:type_name -> branchyard.cluster.Reconfigured.CommittedBytesEntry
+	9,  // 24: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	28, // 25: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	17, // 26: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	12, // 27: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	2,  // 28: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 29: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	21, // 30: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 31: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 32: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	15, // 33: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	18, // 34: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -2134,7 +2162,7 @@ func file_branchyard_cluster_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

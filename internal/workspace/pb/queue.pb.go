@@ -41,8 +41,10 @@ type CampaignHeader struct {
 	RestoredBelow uint32 `protobuf:"varint,7,opt,name=restored_below,json=restoredBelow,proto3" json:"restored_below,omitempty"`
 	// Hashes of the values that control_id had before, oldest first.
 	EarlierControls []uint64 `protobuf:"fixed64,20,rep,packed,name=earlier_controls,json=earlierControls,proto3" json:"earlier_controls,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The oldest version that its runs' snapshots need, if any starts from one. It is held while the campaign is open.
+	HeldVersion   *uint64 `protobuf:"varint,21,opt,name=held_version,json=heldVersion,proto3,oneof" json:"held_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CampaignHeader) Reset() {
@@ -131,6 +133,13 @@ func (x *CampaignHeader) GetEarlierControls() []uint64 {
 	return nil
 }
 
+func (x *CampaignHeader) GetHeldVersion() uint64 {
+	if x != nil && x.HeldVersion != nil {
+		return *x.HeldVersion
+	}
+	return 0
+}
+
 // QueueIndex is what scheduling needs of a batch of runs.
 type QueueIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -215,7 +224,9 @@ type QueueSpecs struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Defaults *api.RunSpec           `protobuf:"bytes,1,opt,name=defaults,proto3" json:"defaults,omitempty"`
 	// Each is an encoded RunSpec with no id, to be merged into the defaults.
-	Runs          [][]byte `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs [][]byte `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Set by a backup: the places in runs of those whose snapshot it left out, since its family had landed.
+	Landed        []uint32 `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +271,13 @@ func (x *QueueSpecs) GetDefaults() *api.RunSpec {
 func (x *QueueSpecs) GetRuns() [][]byte {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *QueueSpecs) GetLanded() []uint32 {
+	if x != nil {
+		return x.Landed
 	}
 	return nil
 }
@@ -742,7 +760,7 @@ var File_branchyard_cluster_queue_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xb2\x02\n" +
+	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xeb\x02\n" +
 	"\x0eCampaignHeader\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.branchyard.v1.CampaignR\x06status\x12\x18\n" +
 	"\abatches\x18\x02 \x01(\rR\abatches\x12\x16\n" +
@@ -752,7 +770,9 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"control_id\x18\x05 \x01(\tR\tcontrolId\x12#\n" +
 	"\rcontrol_index\x18\x06 \x01(\x04R\fcontrolIndex\x12%\n" +
 	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\x12)\n" +
-	"\x10earlier_controls\x18\x14 \x03(\x06R\x0fearlierControls\"\x91\x01\n" +
+	"\x10earlier_controls\x18\x14 \x03(\x06R\x0fearlierControls\x12&\n" +
+	"\fheld_version\x18\x15 \x01(\x04H\x00R\vheldVersion\x88\x01\x01B\x0f\n" +
+	"\r_held_version\"\x91\x01\n" +
 	"\n" +
 	"QueueIndex\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12!\n" +
@@ -760,11 +780,12 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x03(\rR\x05after\x12\x17\n" +
 	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\x12\x1f\n" +
 	"\vmust_commit\x18\x05 \x01(\bR\n" +
-	"mustCommit\"T\n" +
+	"mustCommit\"l\n" +
 	"\n" +
 	"QueueSpecs\x122\n" +
 	"\bdefaults\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\bdefaults\x12\x12\n" +
-	"\x04runs\x18\x02 \x03(\fR\x04runs\"#\n" +
+	"\x04runs\x18\x02 \x03(\fR\x04runs\x12\x16\n" +
+	"\x06landed\x18\x03 \x03(\rR\x06landed\"#\n" +
 	"\rQueueOutcomes\x12\x12\n" +
 	"\x04runs\x18\x01 \x03(\rR\x04runs\"\xf1\x03\n" +
 	"\tQueueCall\x12\x16\n" +
@@ -859,6 +880,7 @@ func file_branchyard_cluster_queue_proto_init() {
 	if File_branchyard_cluster_queue_proto != nil {
 		return
 	}
+	file_branchyard_cluster_queue_proto_msgTypes[0].OneofWrappers = []any{}
 	file_branchyard_cluster_queue_proto_msgTypes[4].OneofWrappers = []any{
 		(*QueueCall_Add)(nil),
 		(*QueueCall_Start)(nil),

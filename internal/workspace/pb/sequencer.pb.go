@@ -2949,9 +2949,11 @@ type TenantUse struct {
 	LiveRuns   uint32                 `protobuf:"varint,6,opt,name=live_runs,json=liveRuns,proto3" json:"live_runs,omitempty"`
 	Refused    uint64                 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The part of its share of commits that it has lately lacked.
-	CommitLag     float32 `protobuf:"fixed32,15,opt,name=commit_lag,json=commitLag,proto3" json:"commit_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitLag float32 `protobuf:"fixed32,15,opt,name=commit_lag,json=commitLag,proto3" json:"commit_lag,omitempty"`
+	// The part of bytes that its commits have added.
+	CommittedBytes uint64 `protobuf:"varint,16,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TenantUse) Reset() {
@@ -3036,6 +3038,13 @@ func (x *TenantUse) GetRefused() uint64 {
 func (x *TenantUse) GetCommitLag() float32 {
 	if x != nil {
 		return x.CommitLag
+	}
+	return 0
+}
+
+func (x *TenantUse) GetCommittedBytes() uint64 {
+	if x != nil {
+		return x.CommittedBytes
 	}
 	return 0
 }
@@ -3405,8 +3414,10 @@ type Configure struct {
 	RemoveNode     string      `protobuf:"bytes,4,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	KeepVersions   *uint64     `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
 	// For a new tenant: the version as of which its shadowed_for is complete.
-	MailboxesScanned *uint64          `protobuf:"varint,6,opt,name=mailboxes_scanned,json=mailboxesScanned,proto3,oneof" json:"mailboxes_scanned,omitempty"`
-	Trust            *api.TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
+	MailboxesScanned *uint64 `protobuf:"varint,6,opt,name=mailboxes_scanned,json=mailboxesScanned,proto3,oneof" json:"mailboxes_scanned,omitempty"`
+	// As in ConfigureRequest.
+	CommittedBytes map[string]uint64 `protobuf:"bytes,7,rep,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Trust          *api.TrustChange  `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
 	// One with no digest takes the name away.
 	SetImage      *api.Image `protobuf:"bytes,120,opt,name=set_image,json=setImage,proto3" json:"set_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3483,6 +3494,13 @@ func (x *Configure) GetMailboxesScanned() uint64 {
 		return *x.MailboxesScanned
 	}
 	return 0
+}
+
+func (x *Configure) GetCommittedBytes() map[string]uint64 {
+	if x != nil {
+		return x.CommittedBytes
+	}
+	return nil
 }
 
 func (x *Configure) GetTrust() *api.TrustChange {
@@ -3784,7 +3802,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05steps\x12\x14\n" +
 	"\x05stamp\x18\a \x01(\x06R\x05stamp\x12\x1a\n" +
 	"\bdiverged\x18\b \x01(\bR\bdiverged\x12\x14\n" +
-	"\x05bytes\x18\t \x01(\x04R\x05bytes\"\xe7\x01\n" +
+	"\x05bytes\x18\t \x01(\x04R\x05bytes\"\x90\x02\n" +
 	"\tTenantUse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x15\n" +
 	"\x06cpu_us\x18\x02 \x01(\x04R\x05cpuUs\x12\x18\n" +
@@ -3795,7 +3813,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tlive_runs\x18\x06 \x01(\rR\bliveRuns\x12\x18\n" +
 	"\arefused\x18\a \x01(\x04R\arefused\x12\x1d\n" +
 	"\n" +
-	"commit_lag\x18\x0f \x01(\x02R\tcommitLagJ\x04\b\x0e\x10\x0f\"?\n" +
+	"commit_lag\x18\x0f \x01(\x02R\tcommitLag\x12'\n" +
+	"\x0fcommitted_bytes\x18\x10 \x01(\x04R\x0ecommittedBytesJ\x04\b\x0e\x10\x0f\"?\n" +
 	"\aGetHead\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\bR\x03pin\x12\"\n" +
 	"\fcloses_fence\x18\xbe\x01 \x01(\bR\vclosesFence\".\n" +
@@ -3817,7 +3836,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x01(\rR\x04runs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x19\n" +
 	"\buse_only\x18\x05 \x01(\bR\auseOnly\x12\"\n" +
-	"\flive_serials\x18\xfa\x01 \x01(\bR\vliveSerials\"\xaa\x03\n" +
+	"\flive_serials\x18\xfa\x01 \x01(\bR\vliveSerials\"\xc9\x04\n" +
 	"\tConfigure\x12>\n" +
 	"\x0fprevious_tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x0epreviousTenant\x124\n" +
 	"\n" +
@@ -3827,9 +3846,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\vremove_node\x18\x04 \x01(\tR\n" +
 	"removeNode\x12(\n" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
-	"\x11mailboxes_scanned\x18\x06 \x01(\x04H\x01R\x10mailboxesScanned\x88\x01\x01\x120\n" +
+	"\x11mailboxes_scanned\x18\x06 \x01(\x04H\x01R\x10mailboxesScanned\x88\x01\x01\x12Z\n" +
+	"\x0fcommitted_bytes\x18\a \x03(\v21.branchyard.cluster.Configure.CommittedBytesEntryR\x0ecommittedBytes\x120\n" +
 	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x121\n" +
-	"\tset_image\x18x \x01(\v2\x14.branchyard.v1.ImageR\bsetImageB\x10\n" +
+	"\tset_image\x18x \x01(\v2\x14.branchyard.v1.ImageR\bsetImage\x1aA\n" +
+	"\x13CommittedBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
 	"\x0e_keep_versionsB\x14\n" +
 	"\x12_mailboxes_scannedB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
@@ -3846,7 +3869,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -3883,22 +3906,23 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Inspect)(nil),         // 32: branchyard.cluster.Inspect
 	(*Configure)(nil),       // 33: branchyard.cluster.Configure
 	nil,                     // 34: branchyard.cluster.Heartbeat.SilencesEntry
-	(*GetChanges)(nil),      // 35: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 36: branchyard.v1.Receipt
-	(*Config)(nil),          // 37: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 38: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 39: branchyard.v1.Reservation
-	(*Changes)(nil),         // 40: branchyard.cluster.Changes
-	(*Entry)(nil),           // 41: branchyard.cluster.Entry
-	(*Commit)(nil),          // 42: branchyard.cluster.Commit
-	(*Body)(nil),            // 43: branchyard.cluster.Body
-	(*Searched)(nil),        // 44: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 45: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 46: branchyard.cluster.Mutation
-	(*Node)(nil),            // 47: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 48: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 49: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 50: branchyard.v1.Image
+	nil,                     // 35: branchyard.cluster.Configure.CommittedBytesEntry
+	(*GetChanges)(nil),      // 36: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 37: branchyard.v1.Receipt
+	(*Config)(nil),          // 38: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 39: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 40: branchyard.v1.Reservation
+	(*Changes)(nil),         // 41: branchyard.cluster.Changes
+	(*Entry)(nil),           // 42: branchyard.cluster.Entry
+	(*Commit)(nil),          // 43: branchyard.cluster.Commit
+	(*Body)(nil),            // 44: branchyard.cluster.Body
+	(*Searched)(nil),        // 45: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 46: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 47: branchyard.cluster.Mutation
+	(*Node)(nil),            // 48: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 49: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 50: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 51: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -3918,56 +3942,57 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	33, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
 	30, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
 	29, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	35, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	36, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
 	6,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
 	7,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	36, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	37, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	37, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	38, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	39, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	38, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	39, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	40, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
 	23, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
 	26, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	40, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	41, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
 	5,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	41, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	36, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	42, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	37, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
 	13, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
 	3,  // 33: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
 	12, // 34: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
 	2,  // 35: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
 	14, // 36: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
 	10, // 37: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	42, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	36, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	43, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	43, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	37, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	44, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
 	16, // 41: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	44, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	45, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
 	19, // 43: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
 	18, // 44: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
-	45, // 45: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	46, // 45: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
 	10, // 46: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	36, // 47: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	43, // 48: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	43, // 49: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	37, // 47: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	44, // 48: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	44, // 49: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
 	16, // 50: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	46, // 51: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	47, // 51: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
 	16, // 52: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	47, // 53: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	48, // 53: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
 	25, // 54: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
 	26, // 55: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
 	24, // 56: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
 	34, // 57: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
-	48, // 58: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	48, // 59: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	49, // 60: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	50, // 61: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	49, // 58: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	49, // 59: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	35, // 60: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
+	50, // 61: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	51, // 62: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -4007,7 +4032,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

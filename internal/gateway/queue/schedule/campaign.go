@@ -156,6 +156,13 @@ func (c *Campaign) NoteStarted(run Run) {
 	c.header.RestoredBelow = max(c.header.RestoredBelow, uint32(run.Number)+1)
 }
 
+// Hold notes that some of its runs need a version.
+func (c *Campaign) Hold(version uint64) {
+	if held := c.header.HeldVersion; held == nil || version < *held {
+		c.header.HeldVersion = &version
+	}
+}
+
 func (c *Campaign) isCancelled(number int32) bool { return uint32(number) < c.header.CancelledBelow }
 
 // retrySuffix and a count follow the id of a run's first try, in those of the others.
