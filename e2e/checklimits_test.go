@@ -30,3 +30,23 @@ func TestACheckThatMeetsALimitFails(t *testing.T) {
 	c.ok("tenant", "set", "default", "--required-check", "! cat missing "+strings.Repeat("n", 300))
 	c.sh("echo 1 >f")
 }
+
+func TestACheckThatUsesUpItsOpenFilesFails(t *testing.T) {
+	c := up(t, "--workers", "1")
+	for script, fails := range map[string]bool{
+		"held = [open('f') for _ in range(20000)]":                                                                true,
+		"held = [socket.socket() for _ in range(20000)]":                                                          true,
+		"for _ in range(20000): os.write(os.pipe()[1], b'x')":                                                     true,
+		"for _ in range(20000): os.read(os.open('f', os.O_RDONLY), 1)":                                            true,
+		"held = [open('f') for _ in range(last - 100)]; [libc.close(n) for n in range(last, 2, -1)]; os._exit(1)": false,
+		"os.dup2(1, last); os.close(last); exit(1)":                                                               false,
+	} {
+		const prelude = "import ctypes, os, socket; libc, last = ctypes.CDLL(None), os.sysconf('SC_OPEN_MAX') - 1\n"
+		c.ok("tenant", "set", "default", "--required-check", `! python3 -c "`+prelude+script+`"`)
+		if receipt := c.run("date +%N >f"); !fails {
+			ended(t, receipt, api.Committed, "")
+		} else if ended(t, receipt, api.Aborted, api.ReasonCheckFailed); !strings.Contains(receipt.Detail, "open files") {
+			t.Errorf("%s: %s", script, receipt.Detail)
+		}
+	}
+}

@@ -708,7 +708,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`--skip-worktree` protected nothing](skip-worktree-protects-nothing.md) | git-answers | fixed |
 | [Named files in a cache kept a small disk full](cache-keeps-a-small-disk-full.md) | sandbox | partly fixed |
 | [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
-| [A check passes when it is out of descriptors (open)](check-passes-out-of-descriptors.md) | checks | open |
+| [A check passes when it is out of descriptors](check-passes-out-of-descriptors.md) | checks | partly fixed |
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
 | [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | partly fixed |
 | [A hard link made its source newer](hard-link-makes-its-source-newer.md) | times | fixed |

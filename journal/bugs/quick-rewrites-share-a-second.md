@@ -21,3 +21,6 @@ Nor can any time serve once a run has written. Say an earlier run was shown the 
 
 So the readers would have to wait: after a run that used `/cache` was shown such a file, the tenant's next runs on that worker would start in the next second. That was designed and not built.
 It leaves runs that overlap, and those that first look at a later commit's file. Only a walk of the whole cache tells that a run wrote there, and any guess holds some tenants' busy files to a commit a second.
+
+The other end was judged on paper too. A worker can tell that it is about to show a second version in one second, but not whether the run will read anything made from the first.
+Deleting what `/cache` gained meanwhile would break the runs that are using it. Starting the attempt again with an empty cache would abort most runs that read a busy file, with or without Python.

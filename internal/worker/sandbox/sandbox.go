@@ -53,6 +53,8 @@ type sandbox struct {
 	sentOrAllocated atomic.Bool
 	pace            *allocationPace
 	allocated       atomic.Int64
+	// outOfFiles is set once one of its processes has been seen at its limit on open files.
+	outOfFiles atomic.Bool
 	// sockets are in the order of the Ready message.
 	sockets   []*listeningSocket
 	expiresAt time.Time
@@ -76,8 +78,9 @@ type sandbox struct {
 func (r *Runner) create(shape shape) (*sandbox, error) {
 	setup := confine.Setup{Spare: r.spare, PackagedSettings: r.packagedSettings(), Features: confine.Features{
 		Mount: shape.mount, Proxy: shape.proxy, HoldAllocations: confine.CanHoldCalls(),
-		ScratchBytes: scratchInMemory(shape.limits),
-		Processes:    uint64(shape.limits.Processes) + 1, // init
+		HoldLastFiles: shape.ownCache != "", // it is a check's
+		ScratchBytes:  scratchInMemory(shape.limits),
+		Processes:     uint64(shape.limits.Processes) + 1, // init
 	}}
 	if !r.groups.Enabled() {
 		setup.DataBytes = shape.limits.MemoryBytes

@@ -48,6 +48,8 @@ type Features struct {
 	// HoldAllocations has fallocate, sendmsg and landlock_create_ruleset wait for the worker.
 	// Otherwise fallocate is not supported.
 	HoldAllocations bool
+	// HoldLastFiles, along with that, has each of DescriptorCalls wait too if it names one of a process's last descriptors.
+	HoldLastFiles bool
 	// ScratchBytes bounds the scratch space that is in memory.
 	ScratchBytes uint64
 	Processes    uint64

@@ -41,6 +41,12 @@ const newestCall = unix.SYS_FCHMODAT2
 // socketFamilies are confined by a network namespace. Others, such as AF_VSOCK, are not.
 var socketFamilies = []uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6}
 
+// DescriptorCalls take a descriptor first, and are what programs begin or end their use of one with.
+var DescriptorCalls = []uint32{
+	unix.SYS_CLOSE, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FCNTL, unix.SYS_LSEEK, unix.SYS_READ,
+	unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_GETDENTS64, unix.SYS_SETSOCKOPT, unix.SYS_GETSOCKNAME, unix.SYS_CONNECT, unix.SYS_BIND,
+}
+
 // Offsets in the kernel's struct seccomp_data. Arguments are the low halves, on a little-endian machine.
 const (
 	numberOffset       = 0
@@ -70,13 +76,13 @@ var CanHoldCalls = sync.OnceValue(func() bool {
 	return <-answer
 })
 
-func buildFilter(password uint64, holdAllocations bool) filter {
+func buildFilter(password uint64, features *Features, openFiles uint32) filter {
 	const namespaceFlags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 		unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
 	allow := verdict(unix.SECCOMP_RET_ALLOW)
 
 	allocate, send := fail(unix.EOPNOTSUPP), allow // C libraries fall back on writing
-	if holdAllocations {
+	if features.HoldAllocations {
 		allocate, send = verdict(unix.SECCOMP_RET_USER_NOTIF), verdict(unix.SECCOMP_RET_USER_NOTIF)
 	}
 	ifInit := join(load(sixthArgument), ifEqual(uint32(password), load(sixthArgument+4), ifEqual(uint32(password>>32), allow)))
@@ -111,13 +117,21 @@ func buildFilter(password uint64, holdAllocations bool) filter {
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),
 	)
+	if features.HoldAllocations && features.HoldLastFiles {
+		hold := verdict(unix.SECCOMP_RET_USER_NOTIF)
+		for _, call := range DescriptorCalls { // a pipe is refused while one is still free
+			calls = append(calls, ifEqual(call, load(firstArgument), ifEqual(openFiles-1, hold), ifEqual(openFiles-2, hold), allow)...)
+		}
+	}
 	for _, call := range initsCalls {
 		calls = append(calls, ifEqual(call, ifInit, fail(unix.EPERM))...)
 	}
 	for _, call := range forbidden {
 		calls = append(calls, ifEqual(call, fail(unix.EPERM))...)
 	}
-	return join(load(architectureOffset), ifEqual(architecture, calls, allow), verdict(unix.SECCOMP_RET_KILL_PROCESS))
+	// The calls are too many to jump over.
+	ifOurs := unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: architecture, Jt: 1}
+	return join(load(architectureOffset), filter{ifOurs}, verdict(unix.SECCOMP_RET_KILL_PROCESS), calls, allow)
 }
 
 func load(offset uint32) filter {

@@ -81,8 +81,9 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 		open.attachWorkspace()
 	}
 	open.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
-	err = errors.Join(err, open.setLimits(features))
-	open.restrictPrograms(password, features.HoldAllocations)
+	openFiles, limitsErr := open.setLimits(features)
+	err = errors.Join(err, limitsErr)
+	open.restrictPrograms(password, features, openFiles)
 	listener := -1
 	if features.HoldAllocations {
 		listener = own.listener
@@ -180,8 +181,8 @@ func (p *plan) raiseLoopback() error {
 	return nil
 }
 
-// setLimits lowers init's own rlimits, which programs inherit and cannot raise.
-func (p *plan) setLimits(features *Features) error {
+// setLimits lowers init's own rlimits, which programs inherit and cannot raise. It returns that on open files.
+func (p *plan) setLimits(features *Features) (uint32, error) {
 	const openFiles = 16384
 	limits := map[int]uint64{
 		unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_NPROC: features.Processes,
@@ -192,16 +193,17 @@ func (p *plan) setLimits(features *Features) error {
 	for resource, value := range limits {
 		var limit syscall.Rlimit
 		if err := syscall.Getrlimit(resource, &limit); err != nil {
-			return os.NewSyscallError("getrlimit", err)
+			return 0, os.NewSyscallError("getrlimit", err)
 		}
 		value = min(value, limit.Max)
+		limits[resource] = value
 		p.add(fmt.Sprint("set rlimit ", resource), unix.SYS_PRLIMIT64, 0, resource, &syscall.Rlimit{Cur: value, Max: value}, 0)
 	}
-	return nil
+	return uint32(limits[unix.RLIMIT_NOFILE]), nil
 }
 
 // restrictPrograms gives init what its programs must be born with, and hides it from them. It keeps its capabilities.
-func (p *plan) restrictPrograms(password uint64, holdAllocations bool) {
+func (p *plan) restrictPrograms(password uint64, features *Features, openFiles uint32) {
 	for capability := 0; ; capability++ {
 		if unix.Prctl(unix.PR_CAPBSET_READ, uintptr(capability), 0, 0, 0) != nil {
 			break // past the last that this kernel knows
@@ -210,9 +212,9 @@ func (p *plan) restrictPrograms(password uint64, holdAllocations bool) {
 	}
 	p.add("hide init", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	p.add("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
-	code := keep(p.arena, buildFilter(password, holdAllocations))
+	code := keep(p.arena, buildFilter(password, features, openFiles))
 	flags := 0
-	if holdAllocations {
+	if features.HoldAllocations {
 		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER
 	}
 	program := &[2]uintptr{uintptr(len(code)), address(&code[0])} // struct sock_fprog, on a little-endian machine
