@@ -235,7 +235,11 @@ func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error
 		return nil, err
 	}
 	for _, glob := range c.Globs {
-		if !slices.ContainsFunc(changed, func(file string) bool { return matchesGlob(glob, file) || access.Within(file, glob) }) {
+		// A new file is no match for a command that looks only in the index, or only in a commit.
+		if !slices.ContainsFunc(changed, func(file string) bool {
+			_, isStaged := changes[file]
+			return (matchesGlob(glob, file) || access.Within(file, glob)) && !isStaged && !slices.Contains(c.reply.Untracked, file)
+		}) {
 			err = cmp.Or(err, t.addMatch(widened.cone, glob))
 		}
 	}

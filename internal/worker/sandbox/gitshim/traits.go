@@ -51,7 +51,7 @@ const (
 )
 
 // changesFiles is also assumed of a command that is not listed.
-var changesFiles = traits{shape: gitcall.Sparse, stages: true, revisions: true, checksOut: true}
+var changesFiles = traits{shape: gitcall.Sparse, stages: true, revisions: true, checksOut: true, describes: true}
 
 var commands = map[string]traits{
 	"checkout switch restore reset read-tree stash bisect bisect--helper": changesFiles,
@@ -68,8 +68,8 @@ var commands = map[string]traits{
 	"submodule submodule--helper":  {shape: gitcall.Partial},
 	"describe":                     {shape: gitcall.Sparse},
 	"write-tree":                   {shape: gitcall.Sparse},
-	"commit update-index":          {shape: gitcall.Sparse, stages: true},
-	"rm mv":                        {shape: gitcall.Partial, stages: true, reach: namedDirectories},
+	"commit update-index":          {shape: gitcall.Sparse, stages: true, describes: true},
+	"rm mv":                        {shape: gitcall.Partial, stages: true, reach: namedDirectories, describes: true},
 	"am apply checkout-index":      {shape: gitcall.Partial, stages: true, reach: everything},
 	"log rev-list shortlog cherry": {history: true, asks: true},
 	"whatchanged format-patch":     {history: true, asks: true},

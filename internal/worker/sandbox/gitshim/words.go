@@ -53,7 +53,7 @@ func operands(args []string) []string {
 // request describes the command to the worker, apart from its revisions.
 func (c *command) request() *gitcall.Request {
 	request := &gitcall.Request{
-		ReadsPaths: c.history || c.describes || c.name == "mv", ChecksOut: c.checksOut, Parents: c.parents,
+		ReadsPaths: c.history || c.describes, ChecksOut: c.checksOut, Parents: c.parents,
 		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions || readsNames(c.name, c.args),
 		Listed: c.listedDirs(), ShowsIDs: c.showsIDs, ShowsContent: c.showsContent(),
 		ShowsTrees: c.name == "show" || (c.name == "cat-file" || c.name == "rev-parse") && c.showsIDs,
