@@ -813,3 +813,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A merge tore a changelog's heading from its underline](changelog-heading-is-torn-from-its-underline.md) | merges | fixed |
 | [A restore from a pipe restored nothing](restore-from-a-pipe-restores-nothing.md) | backups | fixed |
 | [A restore mixed two backups](restore-mixes-two-backups.md) | backups | fixed |
+| [A backup replaced a pipe or a link](backup-replaces-a-pipe-or-link.md) | backups | fixed |
+| [A diff showed a secret of several lines](diff-shows-a-secret-of-several-lines.md) | secrets | fixed |
+| [A hung host used up a run's proxy](hung-host-uses-up-the-proxy.md) | sandbox | fixed |
+| [A pathspec that matched nothing was no read](pathspec-that-misses-is-no-read.md) | git | fixed |
+| [A new file hid the tracked ones from a wildcard](wildcard-restore-misses-tracked-files.md) | git | fixed |

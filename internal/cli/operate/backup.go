@@ -30,7 +30,11 @@ FILE appears only when it is whole.`,
 		Example: "  branchyard backup workspace.tar.zst",
 		Args:    cobra.ExactArgs(1),
 		RunE: cli.Connected(func(c cli.Call) error {
-			file, err := renameio.NewPendingFile(c.Operands[0], renameio.WithPermissions(0o600))
+			path, err := replaceable(c.Operands[0])
+			if err != nil {
+				return err
+			}
+			file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
 			if err != nil {
 				return err
 			}
@@ -45,12 +49,27 @@ FILE appears only when it is whole.`,
 			if err := file.CloseAtomicallyReplace(); err != nil {
 				return err
 			}
-			if err := disk.SyncDir(vfs.Default, filepath.Dir(c.Operands[0])); err != nil {
+			if err := disk.SyncDir(vfs.Default, filepath.Dir(path)); err != nil {
 				return err
 			}
 			return reportBackup(c, "saved", summary)
 		}),
 	}
+}
+
+// replaceable returns the name of the regular file that a path leads to, or the path if nothing has that name.
+func replaceable(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return path, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file, and a backup appears only when it is whole: save it to a file, and copy that", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 func newRestore() *cobra.Command {

@@ -15,6 +15,9 @@ import (
 // maskText stands where a secret was.
 const maskText = "***"
 
+// shortestLine is the length from which one line of a longer secret is hidden by itself. Shorter ones, such as a brace, are everywhere.
+const shortestLine = 8
+
 // Set holds the values to hide, longest first. Masking guards against a slip, such as `env` in a
 // script. It cannot stop an agent that encodes a secret before printing it.
 type Set [][]byte
@@ -34,7 +37,14 @@ func Of(tenant *api.Tenant) (values Set) {
 
 // forms returns a value as the runtime itself may write it: plain or as the pattern of a search, and either as errors quote it.
 func forms(value string) (all []string) {
-	for _, form := range []string{value, regexp.QuoteMeta(value)} {
+	plain := []string{value, regexp.QuoteMeta(value)}
+	// A diff, a search and a terminal each put something between a value's lines.
+	for line := range strings.Lines(value) {
+		if line = strings.TrimSpace(line); len(line) >= shortestLine || line != "" && line == strings.TrimSpace(value) {
+			plain = append(plain, line)
+		}
+	}
+	for _, form := range plain {
 		quoted := strconv.Quote(form)
 		all = append(all, form, quoted[1:len(quoted)-1])
 	}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
@@ -24,7 +25,7 @@ import (
 
 const (
 	maxRequestBytes = 16 << 10
-	// connectTime bounds reading the request, and then resolving and dialling.
+	// connectTime bounds reading the request, then resolving and dialling, and a server's silence once its client has finished.
 	connectTime = 30 * time.Second
 	// reviewInterval is how long a tunnel may outlast its permission.
 	reviewInterval = time.Second
@@ -98,9 +99,32 @@ func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 	_, _ = io.WriteString(client, "HTTP/1.1 200 Connection established\r\n\r\n")
 	bounded.N = 0 // the reader now gives only what the client sent early
 	var both sync.WaitGroup
-	both.Go(func() { relay(server, io.MultiReader(reader, client)) })
-	relay(client, server)
+	replies := &replies{server: server}
+	both.Go(func() {
+		relay(server, io.MultiReader(reader, client))
+		replies.linger()
+	})
+	relay(client, replies)
 	both.Wait()
+}
+
+// replies is what a server sends. A client that has finished sending may be gone, and nothing tells until it is sent
+// something. So from then on, a silent server has only so long.
+type replies struct {
+	server    net.Conn
+	lingering atomic.Bool
+}
+
+func (r *replies) linger() {
+	r.lingering.Store(true)
+	_ = r.server.SetReadDeadline(time.Now().Add(connectTime))
+}
+
+func (r *replies) Read(into []byte) (int, error) {
+	if r.lingering.Load() {
+		r.linger()
+	}
+	return r.server.Read(into)
 }
 
 // connect dials a host:port, if the allowlist permits it. It also returns what the list had to permit.
