@@ -34,7 +34,7 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `TestAFullCacheIsTrimmedForLaterCommandsOnly` | Its wait is **bounded** |
 | `rollout/apply-fails-on-an-old-worker`, `rollout/old-gateway-shows-half-of-kept-changes`, `bridge/folder-import-overwrites-the-winner`, `operator/lost-queue-shard-stops-every-run` | **As strict.** Each gained a case, and its earlier ones have the same steps and limits |
 | The ledger's `queue` helper, `TestWhereAllWaitAlikeNoneFloods` and the load model | **As strict.** They no longer set `WaitingUs`, which neither this leader nor 0.4's reads |
-| Five cases of `TestSharesOutrankReservations` ask that parked commits land, not that their holder is killed | **Kept, and tightened.** The promise allows a kill only for a share, and no other tenant lands in them. They are looser about time: three wait up to 11.5 s, not 1.5. Three did not say what became of the holder, and now ask that it is not killed. "A race for one file" now also asks that the holder is not passed |
+| Five cases of `TestSharesOutrankReservations` ask that parked commits land, not that their holder is killed | **Kept, and tightened.** The promise allows a kill only for a share, and no other tenant lands in them. They were looser about time: three waited up to 11.5 s, not 1.5. Two now allow a window and one tick, 10.25 s, and the third 1 s. Three did not say what became of the holder, and now ask that it is not killed. "A race for one file" now also asks that the holder is not passed |
 | `TestNoRunMayBeKilledForStoppingAFewCommits` | **Stricter.** It fails on the earlier audit |
 | `TestKnownSleepersThatNearlyFillTheMemoryKeepOutARunThatCannotBeRepeated` | **As strict.** Only its name changed, and its runs were never repeatable |
 | `searchtest.Versions` | **As strict.** It compiles a scan as stores do, and now passes on each file's version |

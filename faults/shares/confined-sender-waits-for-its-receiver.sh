@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # A run that fits in its worker's free memory must land, and wake the large run that waits for its message.
-# Once its tentative attempt has ended, it waits instead for the receiver's memory, until the receiver's time limit.
+# Once its tentative attempt has ended, it waited instead for the receiver's memory, until the receiver's time limit.
 # Breaks: journal/bugs/receivers-keep-out-their-sender.md. Such senders landed before there were tentative attempts.
-# Cause (read): admission's newestMayBeTheSender passes over a repeatable run, though it may get no other tentative attempt.
-# The sender needs a little more than its room. With `repair` it is tiny, and comes back with a reservation.
+# Cause: admission's startTentative gave a run's only tentative attempt less memory than it could take without an eviction.
+# The sender needs most of that. With `repair` it is tiny, and comes back with a reservation.
 # With `crowd` it is tiny, and two other confined runs make memory short.
 # Repeats: 3 of 3. CONTROL=1 leaves out the sender's size, the conflict or the others' growth.
 # Other cases: repair crowd

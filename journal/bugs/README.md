@@ -754,8 +754,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Runs that waited for a lost shard filled the worker](lost-shard-fills-the-worker.md) | shares | fixed |
 | [`--reserve` missed files made while the run waited](reserve-misses-files-made-while-waiting.md) | shares | fixed |
 | [Sleepers that nearly fill the memory keep out a small run](sleepers-keep-out-a-small-run.md) | other | fixed |
-| [A wide `--reserve` was killed for two commits](wide-reserve-is-killed.md) | reservations | fixed |
-| [A sender that was confined waits for its receiver](confined-sender-waits-for-its-receiver.md) | other | open |
+| [A wide `--reserve` was killed for two commits](wide-reserve-is-killed.md) | reservations | open for 20 commits on an idle cluster |
+| [A jump of the leader's clock changed when a holder was overdue](clock-jump-moves-a-holders-time.md) | reservations | fixed |
+| [A sender that was confined waits for its receiver](confined-sender-waits-for-its-receiver.md) | other | fixed |
 | [A small run waited for memory that it did not need](small-run-waits-for-a-guess.md) | load | fixed |
 | [A merged review blocks imports](merged-review-blocks-imports.md) | operator | fixed |
 | [Pipelined receives abort a run](pipelined-receives-abort-a-run.md) | operator | fixed |

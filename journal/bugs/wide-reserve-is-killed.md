@@ -14,5 +14,11 @@ The audit again accepts no kill for fewer than 20 commits.
 **What was tried, and not kept.** Sparing every holder on an otherwise idle cluster. A tenant with 30 commits a second then lost all 300 of a window to a run that slept on the whole tree, and three tests of `shares_test.go` failed.
 So a holder of a directory or over 64 files is still killed there, if it parks 20 commits that are a sixth of a tenant's demand.
 
+Sparing it until a commit has waited for 8 s was tried too. Four tests then fail, since they ask for the kill before a fifth of a window's commits are late: the same three, and "arrivals pile up".
+The promise asks for less, because a share is a part of what lands. But the leader would also have to weigh the window's mean pace for such holders, and those tests would have to be judged again.
+**So that case is open.** `TestKnownAWideHolderIsKilledOnAnIdleCluster` shows it.
+
+A holder's width is taken once, when another tenant first waits for it. One that grows later is treated as narrow, which only spares it on an idle cluster. That was left as it is.
+
 **Tests.** `TestAWideReserveIsNotKilledForTwoCommits` and the audit's `TestNoRunMayBeKilledForStoppingAFewCommits`.
 Five cases of `TestSharesOutrankReservations` asked for a kill where no share was lacking. They now ask that the parked commits land. A new one asks for the kill where another tenant goes on meanwhile.

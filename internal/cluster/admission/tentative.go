@@ -29,7 +29,8 @@ func (q *queue) claiming() int { return q.placed - len(q.tentatives.going) }
 func (c *Controller) startTentative(q *queue, youngest *Ticket) {
 	m, s := &q.line.memory, &q.tentatives
 	taken := c.claimedByOthers(q.line) + m.all.bytes
-	room := max(memoryLimit*c.memory.total-taken, (evictionPart*c.memory.total-taken)/2)
+	// It is tried only once, so it gets all that it could take without an eviction. If one comes, it goes first.
+	room := evictionPart*c.memory.total - taken
 	if room < smallBytes/2 || m.grown.count < float64(q.claiming()) || s.lookedAt == c.ticks {
 		return
 	}

@@ -59,6 +59,15 @@ func TestFewOfABatchOfLargeRunsAreTriedInVain(t *testing.T) {
 	}
 }
 
+func TestATentativeAttemptMayTakeAllThatCostsNoEviction(t *testing.T) {
+	for _, percent := range []int64{75, 80, 86} {
+		room := int64(besideSleepers(percent, 1).next(Offer{Command: 1}, 1, 3*time.Second).Room())
+		if left := workerBytes*8/9 - workerBytes*percent/100 - room; left < 0 || left > megabyte {
+			t.Errorf("beside a run of %d%%, it may take %d MB, which leaves %d", percent, room/megabyte, left/megabyte)
+		}
+	}
+}
+
 func TestATentativeAttemptLetsNoOtherInAndGetsTheMemoryThatComesFree(t *testing.T) {
 	m := computingModel()
 	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 1, 0)

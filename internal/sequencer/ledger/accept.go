@@ -68,6 +68,7 @@ func (rm *runManager) accept(c *call, accept *pb.Accept) *pb.Response {
 	}
 	r, kind := c.newRun, rm.draft.slabs.acceptedKinds.next()
 	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, rm.now.UnixNano(), r.Accepted
+	r.acceptedAt = rm.clock
 	s.add(r, t)
 	rm.draft.record().Kind = kind
 	if r.unstarted = accept.Killed; accept.Killed && accept.Ending != nil {

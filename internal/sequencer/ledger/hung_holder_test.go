@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -14,6 +15,8 @@ type hang struct {
 	aborts    int
 	earlier   time.Duration // how long the holder's earlier attempts took
 	perSecond int           // how many commits its own tenant lands
+	jump      time.Duration // of the clock, as the attempt begins
+	failOver  bool          // then too
 }
 
 // yieldsWithin reports whether the first parked commit has landed after so many seconds.
@@ -24,6 +27,10 @@ func (h hang) yieldsWithin(t *testing.T, seconds int) bool {
 	c.flow(10, both)
 	held, holder := manyFiles("f"), c.startAs("other", "holder")
 	c.flow(int(h.earlier.Seconds()), both)
+	c.now = c.now.Add(h.jump)
+	if h.failOver {
+		c.failOver()
+	}
 	holder.losing(h.aborts - 1)
 	holder.began(holder.retry("f0", held, nil))
 	for second := range seconds {
@@ -91,4 +98,32 @@ func TestARunThatReservesAFewFilesIsKilledOnlyForAShareThatIsLacking(t *testing.
 	same(t, c.ends["c"].GetReceipt().GetOutcome(), api.Committed)
 	holder.check().is(pb.Response_CONFLICT)
 	holder.began(holder.retry("a", nil, files("a", "b", "c"))).submit(nil).commits()
+}
+
+func TestAJumpOfTheLeadersClockChangesNoHoldersTime(t *testing.T) {
+	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
+		h := hang{aborts: 5, earlier: 7 * time.Second, jump: jump}
+		if h.yieldsWithin(t, 12) || !h.yieldsWithin(t, 18) {
+			t.Errorf("after a jump of %v, a sixth attempt did not yield at twice the time of its earlier ones", jump)
+		}
+	}
+}
+
+func TestANewLeaderCountsAHoldersEarlierAttempts(t *testing.T) {
+	h := hang{aborts: 5, earlier: 7 * time.Second, failOver: true}
+	if h.yieldsWithin(t, 12) || !h.yieldsWithin(t, 18) {
+		t.Error("a sixth attempt did not yield at twice the time of its earlier ones")
+	}
+}
+
+// No other tenant lands anything, so these commits are nobody's share. They would wait for 3 s.
+func TestKnownAWideHolderIsKilledOnAnIdleCluster(t *testing.T) {
+	c := settled(t)
+	c.setTenant(&api.Tenant{Name: "wide"})
+	c.startAs("wide", "holder").holding(nil, manyFiles("f"))
+	for i := range fewestWaiting {
+		c.start(fmt.Sprint("r", i)).submit(nil, create(fmt.Sprint("f", i))).waits()
+	}
+	c.pass(3 * time.Second)
+	known.Issue(t, c.reason("holder") == "", c.reason("holder"))
 }

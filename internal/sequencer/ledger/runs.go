@@ -67,7 +67,7 @@ type run struct {
 	watchers             []*call
 	imported             map[keys.Key]bool
 	publication          *publication
-	_                    [8]byte // to a whole number of cache lines
+	acceptedAt           time.Duration // by the clock of the term, if it was in this one
 }
 
 func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }

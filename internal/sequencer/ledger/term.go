@@ -16,6 +16,9 @@ type term struct {
 
 	now   time.Time
 	clock time.Duration // since the term began
+	// Runs with serials below firstSerial were accepted before it began.
+	began       time.Time
+	firstSerial uint64
 
 	intake  intake
 	draft   draft
