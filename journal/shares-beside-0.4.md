@@ -55,4 +55,28 @@ The last passes `sleeping-runs-short-share` on real processes, with 90% where it
 It mends the ratio only by holding back the other tenant.
 
 `jam-with-idle-workers` passed its one trial, with 92%, so there was nothing to trace.
-**Nothing was tried** for windows around a fault, for a few runs that compute beside a flood, or for the floods' own shares.
+**Nothing was tried** for windows around a fault, or for a few runs that compute beside a flood.
+
+## A flood's own share, traced
+
+This is the table's first row, and it was traced only in the model. In `sharemodel -seeds 30 -from 914001 -faults=false`, 9 mixes were short: 4 while sandboxes were full, 4 while a flood reserved, and 1 beside a hot writer.
+The worst was seed 914009. A tenant offers 586 runs a second that hang for 5 s and then fail, and later 688 ordinary ones. Another floods with wide commits.
+
+| the same mix | short windows | the tenant's worst share of commits, and of CPU |
+| --- | ---: | --- |
+| as it is | 256 of 419 | 1%, 74% |
+| without the runs that hang | 0 of 406 | 99%, 99% |
+| without its second flood | 354 of 419 | 14%, 75% |
+| without the other tenant's floods | 31 of 418 | 14%, 92% |
+| with 1,024 sandboxes on each worker, not 64 | 0 of 419 | 100%, 97% |
+
+So three things meet:
+
+1. The runs that hang fill the sandboxes. The first worker stays at about 154 of its limit of 192, since the rest is reserved for tenants that are below their parts.
+2. So the tenant starts about 140 runs a second, which is too few to use its share of CPU. Under 95% of that, it is owed commits too.
+3. Its runs start in order, so those that would commit wait behind those that hang. It lands about 12 a second until that backlog has gone.
+
+**Tried, and not kept:** letting a tenant that is behind take the reserved places too. Its CPU rose to 93% in the worst window, and its commits only to 3%. The quiet tenants' p99 of waiting to start rose from 2 ms to 60,
+and `TestATenantThatFallsShortLeavesAnIdleTenantItsPart` failed. On `-seeds 20 -from 916001 -flood sandboxes -faults=false`, 4 mixes were short either way.
+
+A worker cannot tell which waiting run will hang. What is left to try is to start runs with different commands in turn, which the model would have to learn first. The floods that reserve were not traced.
