@@ -46,3 +46,9 @@ An open branch does not move off a stopping worker during a check, but loses not
 | a failing copy stops all collection on its sources | By reading, only that shard's, and not on a low disk |
 | a leaver that rejoins and is given up drops its shard early | [Fixed](bugs/rejoining-leaver-drops-its-shard.md) |
 | one low store keeps its shards while a majority has room; a piece with no sound copy fails its shard's copy | The first is [fixed](bugs/one-low-store-keeps-its-shards.md), and the second [open](bugs/lost-piece-stops-a-copy.md) |
+
+## Leads about the queue
+
+| lead | result |
+| --- | --- |
+| a cancelled campaign says that it is done before its last receipt | It does, on purpose, and no answer is wrong. With 20,001 lines, `receipt` and `run --id` of the last ones said `cancelled` at once, and `retry` waited. Only `runs` lists them later |

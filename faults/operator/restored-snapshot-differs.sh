@@ -7,7 +7,7 @@
 up
 land 'echo "*.o" >.gitignore'
 must by branch open --id held
-must by branch exec held -- sh -c 'echo x >new; echo work >work'
+must by branch exec held -- sh -c 'cat .gitignore; echo x >new; echo work >work' # the read keeps the branch from moving to the rival's rule
 land 'echo new >>.gitignore'
 snapshot=$(by branch snapshot held) || exit 2
 must by branch close held

@@ -786,6 +786,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`entry` missed pins in a file with CR endings](entry-misses-pins-with-cr-endings.md) | rules | fixed |
 | [`merge-file --json` garbled Latin-1](merge-file-json-garbles-latin1.md) | clients | fixed |
 | [A restarted `--auto-apply` lost the agent's output](restarted-auto-apply-loses-the-agents-output.md) | runs | fixed |
+| [A rotation waits for a branch that has no room (open)](rotation-waits-for-a-branch.md) | operator | open |
+| [A rehearsal under the same name stood for the real run](rehearsal-under-the-same-name-stands.md) | queue | fixed |
 | [A queued run lost its snapshot](queued-run-loses-its-snapshot.md) | retain | fixed |
 | [A retired certificate registered after a rotation](retired-certificate-registers.md) | keys | fixed |
 | [A restored try could not start](restored-try-cannot-start.md) | operator | fixed |

@@ -60,7 +60,17 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 		}
 		defer release()
 	}
-	plan, err := t.plan(c, file, request)
+	lines, err := t.parse(c, file, request)
+	if err != nil {
+		return nil, failure(connect.CodeInvalidArgument, "%w", err)
+	}
+	if !request.Defaults.GetDryRun() {
+		if err := t.checkNotRehearsed(c, lines); err != nil {
+			return nil, err
+		}
+	}
+	runs, _ := c.Len()
+	plan, err := schedule.NewPlan(lines, runs, c.Number) // under the editLock, no run is added meanwhile
 	if err != nil {
 		return nil, failure(connect.CodeInvalidArgument, "%w", err)
 	}
@@ -91,20 +101,36 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 	return result, nil
 }
 
-// plan reads a request's file. The caller has the campaign's editLock, so no run is added to it meanwhile.
-func (t *scheduler) plan(c *campaign, file io.Reader, request *api.StartCampaignRequest) (*schedule.Plan, error) {
+// parse reads a request's file.
+func (t *scheduler) parse(c *campaign, file io.Reader, request *api.StartCampaignRequest) ([]schedule.Line, error) {
 	shared := request.Defaults.SizeVT()
 	check := func(spec *api.RunSpec) error {
 		return cmp.Or(checkSize(shared+spec.SizeVT()), t.cluster.Check(t.tenant, spec))
 	}
 	// A campaign that was removed and is started again gives its runs new ids.
 	salt := t.tenant + "/" + strconv.FormatInt(c.Created(), 10)
-	lines, err := schedule.Parse(file, request.Name, salt, check)
-	if err != nil {
-		return nil, err
+	return schedule.Parse(file, request.Name, salt, check)
+}
+
+// checkNotRehearsed refuses a line that should land, and that the campaign has as a dry run. That would stand for it.
+func (t *scheduler) checkNotRehearsed(c *campaign, lines []schedule.Line) error {
+	checked := map[int]bool{}
+	for _, line := range lines {
+		t.mutex.Lock()
+		run, mayBe := c.MayBeDry(line.ID)
+		t.mutex.Unlock()
+		if !mayBe || checked[run.Batch] {
+			continue
+		}
+		specs, err := t.specsOf(c, run)
+		if checked[run.Batch] = true; err != nil {
+			return err
+		} else if specs.Defaults.GetDryRun() {
+			return failure(connect.CodeInvalidArgument, "line %d: the campaign has %q as a dry run, so it would never land: "+
+				"start another campaign, with other ids", line.Number, line.ID)
+		}
 	}
-	runs, _ := c.Len()
-	return schedule.NewPlan(lines, runs, c.Number)
+	return nil
 }
 
 func checkSize(size int) error {

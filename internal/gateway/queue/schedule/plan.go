@@ -36,6 +36,16 @@ func (c *Campaign) Number(id string) (int32, bool) {
 	return number, found
 }
 
+// MayBeDry returns the run whose first try has an id, unless it is known to be no dry run. Release 0.4 marked none so.
+func (c *Campaign) MayBeDry(id string) (Run, bool) {
+	number, found := c.numbers[id]
+	if !found {
+		return Run{}, false
+	}
+	run := c.run(number)
+	return run, !c.batches[run.Batch].mustCommit
+}
+
 // NewPlan checks some lines against each other, and against a campaign that has count runs, whose numbers known gives.
 // It takes over lines. An error is a LineError.
 func NewPlan(lines []Line, count int, known func(id string) (int32, bool)) (*Plan, error) {
