@@ -821,3 +821,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A hung host used up a run's proxy](hung-host-uses-up-the-proxy.md) | sandbox | fixed |
 | [A pathspec that matched nothing was no read](pathspec-that-misses-is-no-read.md) | git | fixed |
 | [A new file hid the tracked ones from a wildcard](wildcard-restore-misses-tracked-files.md) | git | fixed |
+| [A repeated check took two messages, and others were not repeated](repeated-check-takes-two-messages.md) | checks | fixed |

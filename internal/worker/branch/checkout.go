@@ -28,7 +28,7 @@ type Checkout struct {
 func NewCheckout(b *Branch) (*Checkout, error) {
 	c := &Checkout{branch: b, committed: map[string]*file{}}
 	return c, b.do(nil, "check out", ".", func() (err error) {
-		c.values, c.writes, b.sights = b.data.digests(), b.times.writes, Sights{names: map[uint64]bool{}}
+		c.values, c.writes, b.sights = b.data.digests(), b.times.writes, Sights{names: map[uint64]bool{}, moved: map[uint64]bool{}}
 		for _, e := range b.entries {
 			switch {
 			case !e.changed:

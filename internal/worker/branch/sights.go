@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"strings"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
@@ -21,6 +22,8 @@ type Sights struct {
 	all bool
 	// names has the hash of each, and whether its content may have mattered.
 	names map[uint64]bool
+	// moved has the hash of each name that a file was taken from, since it may have been read under another.
+	moved map[uint64]bool
 }
 
 // see adds a name to the sights, if the branch is a check's.
@@ -28,6 +31,14 @@ func (b *Branch) see(name string) {
 	s := &b.sights
 	if s.all = s.all || len(s.names) == maxSights; s.names != nil && !s.all {
 		s.names[maphash.String(sightSeed, name)] = true
+	}
+}
+
+// seeMove notes that a file leaves a path, if the branch is a check's.
+func (b *Branch) seeMove(path string) {
+	b.see(path)
+	if s := &b.sights; s.names != nil && !s.all {
+		s.moved[maphash.String(sightSeed, path)] = true
 	}
 }
 
@@ -41,7 +52,7 @@ type Change struct {
 	Name string
 	// Result is a digest of what it left there.
 	Result [sha256.Size]byte
-	// isEdit says that a file was there before, and is still. isChmod says that it has another mode now.
+	// isEdit says that a file was there before, and one of the same type still is. isChmod says that it has another mode now.
 	isEdit, isChmod bool
 }
 
@@ -71,7 +82,7 @@ func (c *Checkout) Sights() (sights Sights, err error) {
 		sights, b.sights = b.sights, Sights{}
 		for _, e := range b.entries {
 			f := e.file
-			if !e.changed || f == nil || f.revision <= c.writes || f.draft != nil || e.contentRead {
+			if !e.changed || f == nil || f.revision <= c.writes || f.draft != nil || e.contentRead || sights.moved[maphash.String(sightSeed, e.path)] {
 				continue
 			}
 			// A file that it left as it found it may have decided the verdict, by its size.
@@ -123,7 +134,7 @@ func (c *Checkout) Changes() (changes []Change, err error) {
 				return err
 			}
 			mode := c.modeBefore(e)
-			isEdit := e.file != nil && mode != 0
+			isEdit := e.file != nil && mode != 0 && mode&agent.ModeType == e.file.mode&agent.ModeType
 			changes = append(changes, Change{path, result, isEdit, isEdit && e.file.mode != mode})
 		}
 		for name, result := range b.data.digests() {

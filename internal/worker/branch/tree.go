@@ -232,6 +232,7 @@ func (b *Branch) moveAll(sources, targets []*entry) {
 			continue
 		}
 		f := b.fileOf(e)
+		b.seeMove(e.path)
 		if b.move(e, targets[i]); !keepsTimes {
 			b.stamp(f)
 		}

@@ -1,10 +1,12 @@
 package lifecycle
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
@@ -23,6 +25,10 @@ func (s *session) newCheckoutSocket() (Socket, error) {
 	checkout, err := branch.NewCheckout(s.branch)
 	if s.checkout = checkout; err == nil {
 		err, s.earlierTally = checkout.Withdraw(s.earlierTally), nil
+	}
+	if errors.Is(err, branch.ErrReceived) {
+		detail := "A later check changed what an earlier one had seen, and that cannot run again: " + branch.ErrReceived.Error() + ". Nothing was committed."
+		return nil, &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: detail}
 	}
 	receipt := s.newReceipt()
 	commit := agent.Commit{
