@@ -46,6 +46,7 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		{"git diff-index -z v1", "top"},
 		{"git log --raw --abbrev=4 --no-renames", "far/x/y/f"},
 		{"git rev-list --objects -1 HEAD", "still/f"},
+		{"git rev-list --objects -1 HEAD", "still/listed"},
 		{"git ls-tree $(git rev-parse HEAD:d)", "d/f"},
 		{"git ls-tree --name-only HEAD:a b/", "a/b/new"},
 		{"git ls-tree -r $(git rev-parse HEAD:far) x", "far/x/y/f"},
@@ -141,6 +142,19 @@ func TestAStashFromBeforeARefreshUndoesNoCommit(t *testing.T) {
 		sameAsGit(t, exec("git reset -q --hard; git "+command+"; cat dir/*"), "stashed\nrival\n")
 	}
 	c.ok("branch", "close", id)
+}
+
+func TestASnapshotKnowsThatGitsFilesAreInThePast(t *testing.T) {
+	c := upSmall(t)
+	c.deepClone()
+	first := strings.TrimSpace(c.ok("branch", "open"))
+	defer c.ok("branch", "close", first)
+	c.ok("branch", "exec", first, "--", "sh", "-ec", "git checkout -q v1; git reset --soft main")
+	id := strings.TrimSpace(c.ok("branch", "open", "--from", strings.TrimSpace(c.ok("branch", "snapshot", first))))
+	defer c.ok("branch", "close", id)
+	c.ok("branch", "exec", id, "--", "git", "status", "-s")
+	c.sh("echo 2 >> still/new")
+	contains(t, c.ok("branch", "refresh", id), "still/new")
 }
 
 func TestWhatGitShowsCountsTowardTheQuotaOfReads(t *testing.T) {
@@ -289,6 +303,10 @@ func TestATreeThatAnotherProgramOpensIsARead(t *testing.T) {
 	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/f.go a/other d/e/g.go d/e/other d/other other"); got != "" {
 		t.Errorf("commands that open none of these directories depend on:\n%s", got)
 	}
+	t.Run("KnownLookingAtObjectsIsARead", func(t *testing.T) {
+		got := c.with(t).lookAndRefresh(commit+"du -a .git", "echo 4 | tee -a a/f.go a/other d/e/g.go d/e/other")
+		known.Issue(t, got == "", got)
+	})
 }
 
 func TestATreeIsAReadAgainAfterARefresh(t *testing.T) {

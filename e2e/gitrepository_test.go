@@ -8,7 +8,6 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 func TestTheGitCallsOfAgentsAndToolsWork(t *testing.T) {
@@ -23,6 +22,13 @@ func TestTheGitCallsOfAgentsAndToolsWork(t *testing.T) {
 		git diff-tree -r --name-only --no-commit-id -z --merge-base --end-of-options main HEAD
 		git stash store -q "$(git stash create)"; git diff-index --binary --no-ext-diff "$(git write-tree)" --
 		git worktree add -q /tmp/other HEAD~1; git -C /tmp/other checkout -q HEAD~1; test ! -e /tmp/other/late`, "--dry-run")
+}
+
+func TestAnotherGitCommitsAsTheAgent(t *testing.T) {
+	c := upSmall(t)
+	const script = `/usr/bin/git commit -q --allow-empty -m One; git config --global user.name Ada
+		/usr/bin/git commit -q --allow-empty -m Two; git log -2 --format='%an <%ae>'`
+	sameAsGit(t, c.sh(script), "Ada <agent@branchyard.invalid>\nagent <agent@branchyard.invalid>\n")
 }
 
 // Hooks, aliases and git's own children reach git by its own folder, and must not read the tree either.
@@ -217,8 +223,20 @@ func TestAFilesHistoryReachesPastTheNewestVersions(t *testing.T) {
 		git branch fix $old; git worktree add -q /tmp/w fix; (cd /tmp/w; echo mine >> z/f; git commit -qam Mine)
 		git log --format=%s main..fix; git merge -q --no-edit fix; git diff --name-only origin/main`, "--dry-run")
 	sameAsGit(t, got, "* main\nMine\nz/f\n")
-	t.Run("KnownCommitsOfTwoFilesAreUnrelated", func(t *testing.T) {
-		receipt := c.with(t).run(old+"git merge-base --is-ancestor $old $(git log -1 --format=%H d/e/g.go)", "--dry-run")
-		known.Issue(t, receipt.GetExitCode() == 0, receipt)
-	})
+
+	// One commit has one id, whichever file's log shows it, and those of any two files are in order.
+	c.sh(old+`test $old = $(git log -1 --format=%H far/x/y/f z/f); test $(git log -1 --format=%H d/e/g.go) = $(git log --format=%H --grep Edit top)
+		newer=$(git log --format=%H --grep Again top); git merge-base --is-ancestor $old $newer; test $(git merge-base $newer $old) = $old
+		test $(git log --format=%s | wc -l) = 5; git merge-base --is-ancestor v1 $newer`, "--dry-run")
+
+	id := strings.TrimSpace(c.ok("branch", "open"))
+	defer c.ok("branch", "close", id)
+	c.ok("branch", "exec", id, "--", "sh", "-ec", old+"git switch -c fix $old; echo mine >> z/f; git commit -am Mine; git switch main")
+	c.sh("echo rival >> d/e/g.go")
+	c.ok("branch", "refresh", id)
+	const merge = `exec 2>&1; /usr/bin/git log --format=%s main..fix
+		/usr/bin/git merge -q --no-edit fix; git diff --name-only origin/main`
+	snapshot := strings.TrimSpace(c.ok("branch", "snapshot", id))
+	sameAsGit(t, c.ok("branch", "exec", id, "--", "sh", "-ec", merge), "Mine\nz/f\n")
+	sameAsGit(t, c.sh(merge, "--dry-run", "--from", snapshot), "Mine\nz/f\n")
 }

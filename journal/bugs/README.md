@@ -622,7 +622,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [No worker could join without the first sequencer's zone](lost-zone-stops-joins.md) | health | fixed |
 | [`node zone` put most sequencers in one zone](zone-holds-the-sequencers-majority.md) | health | fixed |
 | [A gateway that was cut off kept its queues](cut-off-scheduler-keeps-the-queue.md) | queue | fixed |
-| [A tree's id was no read (partly open)](tree-id-is-no-read.md) | git | open |
+| [A tree's id was no read](tree-id-is-no-read.md) | git | fixed |
 | [Git undid other runs' commits in ways that the worker was not told of](unseen-git-undoes-rivals.md) | git | fixed |
 | [A run was killed to make room for idle sandboxes](idle-sandboxes-evict-a-lone-run.md) | memory | fixed |
 | [A worker was killed after its memory was lowered](lowered-limit-kills-the-worker.md) | memory | fixed |
@@ -728,7 +728,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git ls-files` and `git grep` showed untracked files](git-lists-untracked-files.md) | git | fixed |
 | [Git in a hook listed old names](nested-git-lists-old-names.md) | git | fixed |
 | [`git show` destroyed an open branch](git-show-destroys-an-open-branch.md) | git | fixed |
-| [An old commit was no ancestor of the trunk (partly open)](old-commit-is-no-ancestor.md) | git | open |
+| [An old commit was no ancestor of the trunk](old-commit-is-no-ancestor.md) | git | fixed |
 | [Another program fails on a file that has just changed (open)](another-program-fails-on-a-changed-file.md) | git | open |
 | [`git stash` reads untouched files (open)](stash-reads-untouched-files.md) | git | open |
 | [A merge was taken for an undo (partly open)](merge-is-taken-for-an-undo.md) | git | open |
@@ -737,7 +737,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Git took the index from a program that was reading it](git-pulls-the-index-from-a-reader.md) | git | fixed |
 | [`git status` failed after a file replaced a folder](status-fails-in-a-sixth-attempt.md) | git | fixed |
 | [`git commit` dies over an untouched file with the same content (open)](commit-dies-over-a-twin.md) | git | open |
-| [A snapshot loses the old commit under a branch (open)](snapshot-loses-an-old-commit.md) | git | open |
+| [A snapshot lost the old commit under a branch](snapshot-loses-an-old-commit.md) | git | fixed |
+| [A run from a snapshot undid another's commit with a patch](snapshot-forgets-a-patch.md) | git | fixed |
+| [`git rev-list --objects` committed stale names](listed-objects-are-no-read.md) | git | fixed |
+| [Another git had no author](another-git-has-no-author.md) | git | fixed, except in an image |
 | [A visit to an old commit widened later reads](old-visit-widens-later-reads.md) | git | fixed |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |
 | [Shards moved to stores that no worker reached](shards-move-beyond-the-workers.md) | health | fixed |

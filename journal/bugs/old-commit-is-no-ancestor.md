@@ -1,4 +1,4 @@
-# An old commit was no ancestor of the trunk (partly open)
+# An old commit was no ancestor of the trunk
 
 **Who found it.** A tester of the clients, a model that wrote none of the code.
 
@@ -6,9 +6,12 @@
 
 **Cause.** A file's older commits were grafted under the trunk only for the command that listed them.
 
-**Fix.** Every command gets the graft if its `HEAD`, or a commit that it names, is among those or is built on them. Once there are any, that costs one more process for each command.
+**First fix.** Every command got the graft if its `HEAD`, or a commit that it named, was among those or was built on them. But each set of files had a chain of its own, so ids from two logs were unrelated, and `/usr/bin/git` got no graft.
 
-**Still open.** Each set of files has its own chain, since a true id needs every ancestor. So ids from the logs of two files are unrelated. `/usr/bin/git` and libraries get no graft.
-Writing it to `.git/info/grafts` was ruled out on paper: a snapshot keeps that file and not the commits.
+**Fix.** Each old version is now a pair: its commit, on one for all the versions before it. So it has one id in a run, whichever file it is shown for.
+`.git/info/grafts`, which any git reads, joins all the pairs that have been shown into one line under the trunk. A command that lists commits gets only its own files' pairs, unless it starts from an old commit.
+Joining the old chains by grafts was ruled out on paper: of two commits for one version, the second would show no change.
+
+**Cost.** One more process for each command, once there are any pairs. `/usr/bin/git log` lists them all. A library that ignores grafts still sees no link.
 
 **Test.** `faults/run git/old-commit-is-no-ancestor`, and `TestAFilesHistoryReachesPastTheNewestVersions`.

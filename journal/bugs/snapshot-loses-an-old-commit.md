@@ -1,4 +1,4 @@
-# A snapshot loses the old commit under a branch (open)
+# A snapshot lost the old commit under a branch
 
 **Who found it.** A tester of git's fixes, a model that wrote none of the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A snapshot has the trunk's commits, and not [a file's older ones](old-commit-is-no-ancestor.md).
 
-**Fix.** None was tried. It needs those chains in the snapshot's format.
+**Fix.** A snapshot now holds them, in a new field. One without it opens as before.
 
-**Test.** `faults/run git/snapshot-loses-an-old-commit`, which is expected to fail.
+**Test.** `faults/run git/snapshot-loses-an-old-commit`, and `TestAFilesHistoryReachesPastTheNewestVersions`.

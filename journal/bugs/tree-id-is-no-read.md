@@ -1,4 +1,4 @@
-# A tree's id was no read (partly open)
+# A tree's id was no read
 
 **Who found it.** A model that fixed git's reads suspected it, and another wrote the script.
 
@@ -12,6 +12,11 @@ So does any tree that another program opens, since it starts from the root. The 
 **Cost.** `/usr/bin/git log -- FILE`, `du .git` and any `git` on a machine whose own is a script now conflict with every commit.
 `TestATreeThatAnotherProgramOpensIsARead` had required that a listing with a directory's id depend on nothing under it, which was this bug.
 
-**Still open.** `write-tree` in a hook. Counting it takes one line. But the tool pre-commit runs it for each commit, only to name the index, so all its users would conflict with every commit.
+**In a hook.** `write-tree` there was first left out, since the tool pre-commit runs it for each commit only to name the index. It now counts, so such a run conflicts with any commit.
+Three narrower rules were ruled out on paper, and none was built:
+
+- Excuse an id that is handed back to `diff-index`. The hook can keep it too.
+- Count it only if it is in what lands. A hook can compare it with a stamp, and skip its tests.
+- Give the hook a random id that names the tree. A comparison of two ids would then be wrong.
 
 **Test.** `faults/run git/tree-id-is-no-read`.

@@ -206,7 +206,15 @@ type SavedRepository struct {
 	View []string `protobuf:"bytes,8,rep,name=view,proto3" json:"view,omitempty"`
 	Name string   `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	// The files in which git has taken back another run's change, unasked.
-	Undone        []string `protobuf:"bytes,10,rep,name=undone,proto3" json:"undone,omitempty"`
+	Undone []string `protobuf:"bytes,10,rep,name=undone,proto3" json:"undone,omitempty"`
+	// Git may have made a patch or an archive of a superseded commit, and these programs have opened a superseded object.
+	Exported bool     `protobuf:"varint,11,opt,name=exported,proto3" json:"exported,omitempty"`
+	Readers  []string `protobuf:"bytes,12,rep,name=readers,proto3" json:"readers,omitempty"`
+	// The older commit that HEAD was last found at, and the same while the files have gone there with it.
+	PastHead  []byte `protobuf:"bytes,13,opt,name=past_head,json=pastHead,proto3" json:"past_head,omitempty"`
+	PastFiles []byte `protobuf:"bytes,14,opt,name=past_files,json=pastFiles,proto3" json:"past_files,omitempty"`
+	// The commits of single versions up to base, oldest first. Each has only base, head, commits, view and name.
+	Older         []*SavedRepository `protobuf:"bytes,15,rep,name=older,proto3" json:"older,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +315,41 @@ func (x *SavedRepository) GetName() string {
 func (x *SavedRepository) GetUndone() []string {
 	if x != nil {
 		return x.Undone
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetExported() bool {
+	if x != nil {
+		return x.Exported
+	}
+	return false
+}
+
+func (x *SavedRepository) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetPastHead() []byte {
+	if x != nil {
+		return x.PastHead
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetPastFiles() []byte {
+	if x != nil {
+		return x.PastFiles
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetOlder() []*SavedRepository {
+	if x != nil {
+		return x.Older
 	}
 	return nil
 }
@@ -1604,7 +1647,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"repository\x18\x8d\x01 \x01(\v2#.branchyard.cluster.SavedRepositoryR\n" +
 	"repository\x121\n" +
 	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\x12\x19\n" +
-	"\aunheard\x18\xa0\x01 \x01(\bR\aunheard\"\xd0\x03\n" +
+	"\aunheard\x18\xa0\x01 \x01(\bR\aunheard\"\xfd\x04\n" +
 	"\x0fSavedRepository\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +
@@ -1618,7 +1661,13 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x04view\x18\b \x03(\tR\x04view\x12\x12\n" +
 	"\x04name\x18\t \x01(\tR\x04name\x12\x16\n" +
 	"\x06undone\x18\n" +
-	" \x03(\tR\x06undone\x1a\x99\x01\n" +
+	" \x03(\tR\x06undone\x12\x1a\n" +
+	"\bexported\x18\v \x01(\bR\bexported\x12\x18\n" +
+	"\areaders\x18\f \x03(\tR\areaders\x12\x1b\n" +
+	"\tpast_head\x18\r \x01(\fR\bpastHead\x12\x1d\n" +
+	"\n" +
+	"past_files\x18\x0e \x01(\fR\tpastFiles\x129\n" +
+	"\x05older\x18\x0f \x03(\v2#.branchyard.cluster.SavedRepositoryR\x05older\x1a\x99\x01\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -1803,31 +1852,32 @@ var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	1,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
 	15, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
 	11, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
-	4,  // 7: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
-	6,  // 8: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
-	16, // 9: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
-	7,  // 10: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	17, // 11: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
-	3,  // 12: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
-	8,  // 13: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
-	18, // 14: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	18, // 15: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	5,  // 16: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	19, // 17: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	12, // 18: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	8,  // 19: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	20, // 20: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	20, // 21: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	10, // 22: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	14, // 23: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	21, // 24: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	13, // 25: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	22, // 26: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	1,  // 7: branchyard.cluster.SavedRepository.older:type_name -> branchyard.cluster.SavedRepository
+	4,  // 8: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
+	6,  // 9: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
+	16, // 10: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
+	7,  // 11: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
+	17, // 12: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
+	3,  // 13: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
+	8,  // 14: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
+	18, // 15: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	18, // 16: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	5,  // 17: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	19, // 18: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	12, // 19: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	8,  // 20: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	20, // 21: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	20, // 22: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	10, // 23: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	14, // 24: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	21, // 25: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	13, // 26: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	22, // 27: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }

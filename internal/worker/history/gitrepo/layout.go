@@ -27,6 +27,8 @@ const config = `[core]
 	untrackedCache = false
 [index]
 	version = 3
+[advice]
+	graftFileDeprecated = false
 [gc]
 	auto = 0
 [maintenance]
@@ -52,10 +54,7 @@ func AgentsText(file []byte) string {
 
 const trackingConfig = "[branch %q]\n\tremote = origin\n\tmerge = refs/heads/main\n"
 
-const defaults = `[user]
-	name = agent
-	email = agent@branchyard.invalid
-[include]
+const defaults = confine.GitIdentity + `[include]
 	path = /etc/gitconfig
 `
 

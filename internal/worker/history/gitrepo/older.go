@@ -1,7 +1,10 @@
 package gitrepo
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
@@ -14,30 +17,68 @@ import (
 // a command that asks about files is also shown so many of their commits from before those.
 const olderCommits, olderPaths = 100, 64
 
-// graftOlder replies with a file of grafts that puts such commits under the trunk's oldest, if there are any. Each set of
-// files has a chain of its own. A command that builds on one gets that, so that its commits stay ancestors of the trunk.
+// Each such version is a trunk of its own: its commit, on one for all before it. So it has one id, whichever files it is
+// shown for, and grafts join any of them into one line under the oldest commit of the repository's trunk.
+
+// graftsPath joins all that have been shown. Any git finds it by itself.
+const graftsPath = ".git/info/grafts"
+
+// graftOlder replies with the command's file of grafts. One that lists commits gets only those of its own files, unless
+// it starts from an older one.
 func (c *call) graftOlder(t *trunk) error {
-	tips, err := c.chainsInUse()
-	if len(tips) == 0 && c.FollowsFiles && err == nil {
-		tips, err = c.chainOfPaths(t)
-	}
-	if len(tips) == 0 || err != nil {
+	own, err := c.olderOfPaths(t)
+	if len(c.older) == 0 || err != nil {
 		return err
 	}
-	graft := t.commits[0].id.String()
-	for _, tip := range tips {
-		graft += " " + tip.String()
+	c.reply.Grafts = graftsPath
+	if len(own) > 0 {
+		c.graftAll(t, c.written)
 	}
-	if c.reply.Grafts = gitcall.OwnDir + "/grafts-" + madeUpID(graft).String(); !c.has(c.reply.Grafts) {
-		c.written[c.reply.Grafts] = []byte(graft + "\n")
+	if !c.FollowsFiles && !c.ShowsTrees {
+		return nil
+	}
+	if inUse, err := c.usesOlder(); inUse || err != nil {
+		return err
+	}
+	content := grafts(own, t.commits[0], nil)
+	if c.reply.Grafts = gitcall.OwnDir + "/grafts-" + madeUpID(string(content)).String(); !c.has(c.reply.Grafts) {
+		c.written[c.reply.Grafts] = content
 	}
 	return nil
 }
 
-// chainsInUse returns the tips of those that HEAD, or a commit that the command names, is in or is built on.
-func (c *call) chainsInUse() (tips []gitformat.ID, err error) {
-	if len(c.olderTips) == 0 {
-		return nil, nil
+// graftAll adds graftsPath to the files that are to be written, if it is out of date.
+func (r *Repository) graftAll(t *trunk, written files) {
+	content := grafts(r.older, t.commits[0], t.roots)
+	if before, _ := r.read(graftsPath); !bytes.Equal(before, content) { // one that cannot be read is replaced
+		written[graftsPath] = content
+	}
+}
+
+// grafts returns the file that puts some older versions, oldest first, under a commit that keeps some of its parents.
+func grafts(older []*trunk, top *commit, kept []gitformat.ID) (file []byte) {
+	if len(older) == 0 {
+		return nil
+	}
+	for i, t := range older[1:] {
+		if t.base > 0 {
+			file = fmt.Appendln(file, t.commits[0].id, older[i].tip().id)
+		}
+	}
+	file = fmt.Append(file, top.id, " ", older[len(older)-1].tip().id)
+	for _, parent := range kept {
+		file = fmt.Append(file, " ", parent)
+	}
+	return append(file, '\n')
+}
+
+// usesOlder reports whether HEAD, or a commit that the command names, is an older one or is built on one.
+func (c *call) usesOlder() (_ bool, err error) {
+	isOlder := map[gitformat.ID]bool{}
+	for _, t := range c.older {
+		for _, commit := range t.commits {
+			isOlder[commit.id] = commit.importedTree == (gitformat.ID{}) // an imported one is an ancestor anyway
+		}
 	}
 	w, seen, next := walk{Repository: c.Repository}, map[gitformat.ID]bool{}, c.namedObjects()
 	for _, text := range c.Related {
@@ -45,60 +86,71 @@ func (c *call) chainsInUse() (tips []gitformat.ID, err error) {
 		next = append(next, id)
 	}
 	for ; len(next) > 0 && err == nil; next = next[1:] {
-		id := next[0]
-		if tip, isOlder := c.olderTips[id]; isOlder && !slices.Contains(tips, tip) {
-			tips = append(tips, tip)
+		if id := next[0]; isOlder[id] {
+			return true, nil
 		} else if !seen[id] && c.isLocal(id) {
 			commit, _ := c.readCommit(id) // a tree has no parents
 			seen[id], next, err = true, append(next, commit.Parents...), w.step(1+len(commit.Parents))
 		}
 	}
-	return tips, err
+	return false, err
 }
 
-// chainOfPaths returns the tip of that of the command's files, if they have one.
-func (c *call) chainOfPaths(t *trunk) (tips []gitformat.ID, err error) {
+// olderOfPaths returns, oldest first, the older versions that wrote the files whose commits the command lists.
+func (c *call) olderOfPaths(t *trunk) (own []*trunk, err error) {
 	paths := slices.DeleteFunc(slices.Clone(c.Paths), func(path string) bool {
 		return path == "" || !c.Rules().CanRead(path)
 	})
-	if t.base == 0 || len(paths) == 0 || len(paths) > olderPaths {
+	if !c.FollowsFiles || t.base == 0 || len(paths) == 0 || len(paths) > olderPaths {
 		return nil, nil
 	}
-	name := madeUpID("grafts", t.base, paths).String()
-	if tip, known := c.grafted[name]; known {
-		return []gitformat.ID{tip}, nil
+	key := madeUpID(t.name, t.base, paths)
+	if own, known := c.olderByPaths[key]; known {
+		return own, nil
 	}
 	ends, err := c.changesOf(paths, t.base)
 	if len(ends) == 0 || err != nil {
 		return nil, err
 	}
-	older := c.emptyTrunk(0, ends[len(ends)-1].Commit.Version, t.imported)
-	older.name = name
-	older.findImports(ends)
-	older.hasSubmodules = t.hasSubmodules
-	var last uint64
+	model := c.emptyTrunk(0, 0, t.imported)
+	model.name, model.hasSubmodules = madeUpID("older", t.name).String(), t.hasSubmodules
+	model.findImports(ends)
 	for _, end := range ends {
-		if version := end.Commit.Version; version > last+1 {
-			err = older.addSquashed(last+1, version-1, end.Receipt.EndedUnixNs)
-		}
-		if err := errors.Join(err, older.addLanded(end)); err != nil {
+		one, err := c.olderVersion(model, end)
+		if err != nil {
 			return nil, err
 		}
-		last = end.Commit.Version
-	}
-	if len(older.commits) == 0 { // the tenant's prefixes have just changed
-		return nil, nil
-	}
-	if c.grafted == nil {
-		c.grafted, c.olderTips = map[string]gitformat.ID{}, map[gitformat.ID]gitformat.ID{}
-	}
-	c.grafted[name] = older.tip().id
-	for _, commit := range older.commits {
-		if commit.importedTree == (gitformat.ID{}) { // an imported one is an ancestor anyway
-			c.olderTips[commit.id] = older.tip().id
+		if one != nil {
+			own = append(own, one)
 		}
 	}
-	return []gitformat.ID{older.tip().id}, nil
+	if c.olderByPaths == nil {
+		c.olderByPaths = map[gitformat.ID][]*trunk{}
+	}
+	c.olderByPaths[key] = own
+	return own, nil
+}
+
+// olderVersion returns the trunk of one, which it makes like a model if need be. It is nil if the tenant's prefixes have
+// just come to hide the version.
+func (r *Repository) olderVersion(model *trunk, end *pb.End) (_ *trunk, err error) {
+	version := end.Commit.Version
+	i, _ := slices.BinarySearchFunc(r.older, version, func(t *trunk, version uint64) int { return cmp.Compare(t.head, version) })
+	for ; i < len(r.older) && r.older[i].head == version; i++ {
+		if r.older[i].name == model.name {
+			return r.older[i], nil
+		}
+	}
+	t := r.emptyTrunk(version-1, version, model.imported)
+	t.name, t.hasSubmodules, t.imports, t.roots = model.name, model.hasSubmodules, model.imports, model.roots
+	if t.base > 0 {
+		err = t.addSquashed(end.Receipt.EndedUnixNs)
+	}
+	if err := errors.Join(err, t.addLanded(end)); err != nil || len(t.commits) == 0 || t.tip().version != version {
+		return nil, err
+	}
+	r.older = slices.Insert(r.older, i, t)
+	return t, nil
 }
 
 // changesOf returns, oldest first, the last commits up to a version that wrote any of some files.

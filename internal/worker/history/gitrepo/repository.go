@@ -69,9 +69,10 @@ type Repository struct {
 	calling   sync.Mutex
 	watched   watchedFiles
 	described Description
-	// These have the tip of each chain of older commits, by its name and by each of its commits.
-	grafted   map[string]gitformat.ID
-	olderTips map[gitformat.ID]gitformat.ID
+	// older has the versions from before the trunk's that git has been shown, oldest first, and olderByPaths those of
+	// each set of files.
+	older        []*trunk
+	olderByPaths map[gitformat.ID][]*trunk
 	// visited has the commits that HEAD has been at since the last move, and those that the move made.
 	visited map[gitformat.ID]bool
 	// pastHead is the older commit that HEAD was last found at, or built on.

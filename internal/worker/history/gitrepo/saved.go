@@ -25,16 +25,28 @@ func (r *Repository) Save(save func(*pb.SavedRepository) error) error {
 	if err != nil {
 		return err
 	}
-	t := current.trunk
-	saved := &pb.SavedRepository{Base: t.base, Head: t.head, Cone: slices.Sorted(maps.Keys(current.cone)), Undone: undone}
-	if saved.Name = t.name; !r.oldLayout {
-		saved.View = t.view
+	saved := current.trunk.save()
+	saved.Cone, saved.Undone = slices.Sorted(maps.Keys(current.cone)), undone
+	saved.PastHead, saved.PastFiles = slices.Clone(r.pastHead[:]), slices.Clone(r.pastFiles[:])
+	r.undone.mu.Lock()
+	saved.Exported, saved.Readers = r.undone.exported, slices.Sorted(maps.Keys(r.undone.readers))
+	r.undone.mu.Unlock()
+	if r.oldLayout {
+		saved.View = nil
 	}
 	for id, version := range current.superseded {
 		saved.Superseded, saved.SupersededAt = append(saved.Superseded, id[:]), append(saved.SupersededAt, version)
 	}
+	for _, t := range r.older {
+		saved.Older = append(saved.Older, t.save())
+	}
+	return save(saved)
+}
+
+func (t *trunk) save() *pb.SavedRepository {
+	saved := &pb.SavedRepository{Base: t.base, Head: t.head, Name: t.name, View: t.view}
 	for _, c := range t.commits {
-		content, _ := r.objects.source(c.id).(commitContent) // an imported commit has none
+		content, _ := t.r.objects.source(c.id).(commitContent) // an imported commit has none
 		saved.Commits = append(saved.Commits, &pb.SavedRepository_Commit{
 			Version: c.version, Id: c.id[:], Content: content, ImportedTree: c.importedTree[:],
 		})
@@ -47,7 +59,7 @@ func (r *Repository) Save(save func(*pb.SavedRepository) error) error {
 			saved.Commits[position].Dirs = append(saved.Commits[position].Dirs, dir)
 		}
 	}
-	return save(saved)
+	return saved
 }
 
 // Restore makes a new repository the saved one, whose files the branch has. It then moves to the branch's version.
@@ -68,8 +80,13 @@ func (r *Repository) Restore(saved *pb.SavedRepository) error {
 	if err := errors.Join(t.loadAll(restored.cone), t.loadReplaced(restored.cone)); err != nil {
 		return err
 	}
+	if err := r.restoreOlder(restored, saved.Older); err != nil {
+		return err
+	}
+	copy(r.pastHead[:], saved.PastHead)
+	copy(r.pastFiles[:], saved.PastFiles)
 	r.current.Store(restored)
-	if err := r.restoreUndone(saved.Undone); err != nil {
+	if err := r.restoreUndone(saved); err != nil {
 		return err
 	}
 	if r.Branch.Origin() == t.head && !t.imported.removed {
@@ -92,7 +109,27 @@ func (r *Repository) restoreTrunk(saved *pb.SavedRepository) (*trunk, error) {
 		return nil, err
 	}
 	defer t.built.Store(true)
-	for _, c := range saved.Commits {
+	return t, t.restoreCommits(saved.Commits)
+}
+
+func (r *Repository) restoreOlder(s *state, all []*pb.SavedRepository) error {
+	r.older, r.olderByPaths = nil, nil
+	for _, saved := range all {
+		t := r.emptyTrunk(saved.Base, saved.Head, s.trunk.imported)
+		t.name, t.view, t.hasSubmodules = saved.Name, saved.View, s.trunk.hasSubmodules
+		if err := t.restoreCommits(saved.Commits); err != nil {
+			return err
+		}
+		if err := t.loadReplaced(s.cone); err != nil {
+			return err
+		}
+		r.older = append(r.older, t)
+	}
+	return nil
+}
+
+func (t *trunk) restoreCommits(commits []*pb.SavedRepository_Commit) error {
+	for _, c := range commits {
 		var paths []string
 		if !c.Bulk {
 			paths = make([]string, len(c.Dirs))
@@ -103,11 +140,11 @@ func (r *Repository) restoreTrunk(saved *pb.SavedRepository) (*trunk, error) {
 		added := &commit{version: c.Version, id: gitformat.ID(c.Id), importedTree: gitformat.ID(c.ImportedTree)}
 		err := t.push(added, paths)
 		if err == nil && len(c.Content) > 0 {
-			err = r.register(added.id, commitContent(c.Content), commitBytes+len(c.Content))
+			err = t.r.register(added.id, commitContent(c.Content), commitBytes+len(c.Content))
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return t, nil
+	return nil
 }

@@ -151,7 +151,7 @@ func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error)
 		if len(ends) > 0 {
 			date = ends[0].Receipt.EndedUnixNs
 		}
-		err = t.addSquashed(1, base, date)
+		err = t.addSquashed(date)
 	}
 	for i := 0; err == nil && i < len(ends); i++ {
 		err = t.addLanded(ends[i])
@@ -165,10 +165,10 @@ func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error)
 	return t, err
 }
 
-// addSquashed adds one commit for many versions.
-func (t *trunk) addSquashed(first, last uint64, unixNs int64) error {
-	message := fmt.Sprintf("Versions %d to %d, as one commit\n\n`branchyard log` lists each of them.", first, last)
-	return t.add(agent.Commit{Version: last, UnixNs: unixNs, Tenant: "branchyard", Message: message}, nil, nil)
+// addSquashed adds one commit for the versions up to base.
+func (t *trunk) addSquashed(unixNs int64) error {
+	message := fmt.Sprintf("Versions 1 to %d, as one commit\n\n`branchyard log` lists each of them.", t.base)
+	return t.add(agent.Commit{Version: t.base, UnixNs: unixNs, Tenant: "branchyard", Message: message}, nil, nil)
 }
 
 // addLanded adds a version's commit, if it changed a file that the tenant may read.

@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Git can go back in ways of which no call tells: as another program, from its input, or by an index of the agent's own.
@@ -96,10 +97,14 @@ func (r *Repository) Undone() (paths []string, err error) {
 	return paths, err
 }
 
-// restoreUndone takes what Undone has returned for a snapshot.
-func (r *Repository) restoreUndone(paths []string) error {
+// restoreUndone takes what a snapshot knows of git's writes, and of who may go on to make more.
+func (r *Repository) restoreUndone(saved *pb.SavedRepository) error {
 	return r.judgeFiles(func(j judgement) error {
-		for _, path := range paths {
+		j.exported = saved.Exported
+		for _, name := range saved.Readers {
+			j.readers[name] = true
+		}
+		for _, path := range saved.Undone {
 			j.files[path] = &judgedFile{undone: true}
 		}
 		return nil

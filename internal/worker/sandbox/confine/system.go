@@ -31,6 +31,9 @@ const (
 	AgentGroup = "agent:x:1000:\n"
 )
 
+// GitIdentity is the setting that names the author of a commit, unless the agent does.
+const GitIdentity = "[user]\n\tname = agent\n\temail = agent@branchyard.invalid\n"
+
 // NetworkFiles describe the sandbox's network, in any root that the worker makes.
 var NetworkFiles = map[string]string{
 	"/etc/hostname":    hostname + "\n",
@@ -76,7 +79,12 @@ func addHostSystem(packaged string) error {
 			err = errors.Join(err, os.WriteFile(name, []byte(content), 0o644))
 		}
 	}
-	return errors.Join(err, os.Symlink("/proc/self/mounts", "/etc/mtab"), addPackaged(packaged))
+	err = errors.Join(err, os.Symlink("/proc/self/mounts", "/etc/mtab"), addPackaged(packaged))
+	const gitSettings = "/etc/gitconfig"
+	if _, absent := os.Lstat(gitSettings); absent != nil { // a package may have brought its own
+		err = errors.Join(err, os.WriteFile(gitSettings, []byte(GitIdentity), 0o644))
+	}
+	return err
 }
 
 // copyOrExpose shows one of the host's paths. It copies a small public file, since each sandbox pays for every mount.

@@ -28,8 +28,6 @@ const (
 	settingsVariable   = "GIT_CONFIG_PARAMETERS"
 	// ownIndexVariable tells the index that this program gave git from one that git or a user chose.
 	ownIndexVariable = "BRANCHYARD_GIT_INDEX"
-	// hookVariable is set under a command that runs nothing of the agent's but hooks.
-	hookVariable = "BRANCHYARD_GIT_HOOK"
 )
 
 // These settings go with the worker's indexes, and outrank all others.
@@ -91,9 +89,6 @@ func (c *command) setEnvironment() (err error) {
 		if c.program, err = describedName(c.git); err != nil {
 			return err
 		}
-	}
-	if _, isListed := listedTraits(c.name); isListed && c.name != "rebase" && !strings.HasPrefix(c.name, "bisect") {
-		os.Setenv(hookVariable, "1")
 	}
 	os.Unsetenv("GIT_DIR") // these two come back as options
 	os.Unsetenv("GIT_WORK_TREE")

@@ -30,7 +30,7 @@ func (c *command) printsIDs() bool {
 	}
 	words, _ := beforeDashes(c.args)
 	return (c.history || c.name == "reflog") && slices.ContainsFunc(words, func(word string) bool {
-		return word == "--raw" || strings.HasPrefix(word, "--patch-with-r") || strings.HasPrefix(word, "--objects")
+		return word == "--raw" || strings.HasPrefix(word, "--patch-with-r") || listsObjects(word)
 	})
 }
 

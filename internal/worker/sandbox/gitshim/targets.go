@@ -44,16 +44,18 @@ func (c *command) comparesHead() bool {
 		c.name == "ls-files" && c.scans || c.name == "describe" && hasOption(c.args, "--dirty", "--broken"))
 }
 
-// printsRootID reports whether the agent asks for an id that stands for every file. Hooks, such as pre-commit's, take
-// one from write-tree only to name the index.
+// printsRootID reports whether the agent asks for an id that stands for every file.
 func (c *command) printsRootID() bool {
 	isFormat := func(word string) bool {
 		starts := func(option string) bool { return strings.HasPrefix(word, option) }
 		return isOption(word) && !slices.ContainsFunc([]string{"--date", "--grep", "-S", "-G"}, starts) &&
 			(strings.Contains(strings.ToLower(word), "%t") || strings.Contains(word, "%(tree"))
 	}
-	return c.name == "write-tree" && os.Getenv(hookVariable) == "" || (c.history || c.name == "for-each-ref") && slices.ContainsFunc(c.args, isFormat)
+	return c.name == "write-tree" || c.history && slices.ContainsFunc(c.args, listsObjects) ||
+		(c.history || c.name == "for-each-ref") && slices.ContainsFunc(c.args, isFormat)
 }
+
+func listsObjects(option string) bool { return strings.HasPrefix(option, "--objects") }
 
 // dashedPaths returns paths that cover the command's pathspecs, or the root unless they all follow "--".
 func (c *command) dashedPaths() (paths []string) {
