@@ -44,7 +44,7 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | `lands_if_short` in faults/lib.sh | **Stricter.** The script's own delays no longer excuse a wait, and a run that is never seen parked fails |
 | `reservations/import-starves` | **Stricter, but narrower.** A repository must land at one command, not eight, with every rival's line. A plain folder, which the script first showed, is no longer asked to land: it ends in a conflict rather than overwrite. That is now a [known issue](bugs/folder-import-starves.md) |
 | `record/dropped-send-disowns-a-standing-receive` | **Rightly without** the demand that a branch from a snapshot be handed the send again. The conflict has printed that send to the caller |
-| `TestATreeThatAnotherProgramOpensIsARead` | **Kept.** It is stricter about reads: `ls-tree` prints directories' ids, so the old test asked for a bug. It is looser about needless conflicts: `du .git` is gone, and now conflicts with every commit, as `git count-objects` and `/usr/bin/git show HEAD:FILE` do |
+| `TestATreeThatAnotherProgramOpensIsARead` | **Kept.** It is stricter about reads: `ls-tree` prints directories' ids, so the old test asked for a bug. It is looser about needless conflicts: `du .git` is gone, and now conflicts with every commit, as `git count-objects` and `/usr/bin/git show HEAD:FILE` do. That guard is back, as an expected failure |
 | `TestSearchesPrintWhatTheRealProgramsDoOnTheMount` | **Kept.** It asked for an untracked file that git does not show. It expects the same output, and now has a file that must not show. No test had a hook's index, which [was wrong](bugs/grep-disturbs-a-running-git.md) |
 
 A tester of the fixes to stores read two more. `TestASmallStoreGetsTheShardsThatFit` is stricter than the expected failure that it replaces, since it asks for an exact layout, but it is told the true sizes.

@@ -15,4 +15,8 @@
 | move whenever the branch does | The program's own first read can advance the branch |
 | put the sandbox's git at `/usr/bin/git` | Libraries would still fail, and a git that finds its files by its own path would break |
 
+**What was tried.** The first option was then built: the kernel keeps no entry for `.git/HEAD`, and another git's lookup of it moves the repository.
+`/usr/bin/git cat-file` then hung until it was stopped after 15 s. The hang was not traced, but it fits the wait above. It was not kept.
+Waiting elsewhere would not make it sound: git reads `HEAD` more than once, and a move between two of those gives it an old index with a new parent.
+
 **Test.** `TestKnownAnotherProgramFailsOnAFileThatHasJustChanged`, which is expected to fail.

@@ -6,6 +6,7 @@
 
 **Cause.** Git asks for a file by its id, so serving it is a read of every known path with that content.
 
-**Fix.** None was tried. Recording fewer paths could hide a read, since the kernel then answers for that id unseen.
+**What was tried.** `git stash` was given the objects that `git log` uses, whose reads are not recorded. The run still conflicted, probably since stash's own children do not inherit them.
+The same change [hid a read](commit-dies-over-a-twin.md) in `git commit`, so it was dropped. Recording fewer paths could also hide one, since the kernel then answers for that id unseen.
 
 **Test.** `faults/run git/stash-reads-untouched-files`, which is expected to fail.

@@ -11,6 +11,7 @@ So does any tree that another program opens, since it starts from the root. The 
 
 **Cost.** `/usr/bin/git log -- FILE`, `du .git` and any `git` on a machine whose own is a script now conflict with every commit.
 `TestATreeThatAnotherProgramOpensIsARead` had required that a listing with a directory's id depend on nothing under it, which was this bug.
+Its guard that `du .git` is no read is back, as an expected failure. The kernel tells the mount of lookups and not of opens, so a look at an object's size cannot be told from a read of it.
 
 **In a hook.** `write-tree` there was first left out, since the tool pre-commit runs it for each commit only to name the index. It now counts, so such a run conflicts with any commit.
 Three narrower rules were ruled out on paper, and none was built:

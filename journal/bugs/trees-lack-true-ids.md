@@ -13,4 +13,7 @@ It was not kept. The first command reads every file and is charged memory for ea
 By proportion that is over a minute and 400 MB for 2M files, so git would stop working in a large, busy workspace. Doing it only in small ones would have a tool fail as its project grows.
 Equal trees would also share an id, which the [guard against undoing commits](../git-undoes-no-rival.md) does not expect. A real fix has the stores keep the hashes.
 
+A second build hashed only the directories that had changed since the import, and took the other ids from the imported trees. It passed the case, and four tests of undoing and old commits.
+It was not kept either. It knows what has changed only while the import is among the versions that have commits. So a tool would work for 1,023 versions and then fail, and never work after a folder's import.
+
 **Test.** `faults/run git/trees-lack-true-ids`, which is expected to fail.
