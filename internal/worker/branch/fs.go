@@ -180,8 +180,20 @@ func (f FS) SetMtime(path string, mtimeNs int64) error {
 	return f.setAttribute("touch", path, func(found *file) { f.Branch.setDate(found, mtimeNs) })
 }
 
-// Touch gives a file the time of a write. On a directory it does nothing.
-func (f FS) Touch(path string) error { return f.setAttribute("touch", path, f.Branch.stamp) }
+// Touch gives a file or directory the time of a write.
+func (f FS) Touch(path string) error {
+	b := f.Branch
+	if err := f.setAttribute("touch", path, b.stamp); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if e := b.paths[path]; e != nil && e.isDir() {
+		b.beginWrites()
+		b.stampDir(e)
+	}
+	return nil
+}
 
 // add runs body at a path where nothing is yet, and describes what it leaves there.
 func (f FS) add(verb, path string, body func(place *entry) (*entry, error)) (agent.Info, error) {

@@ -53,6 +53,18 @@ func (b *Branch) nextTime() int64 {
 	return f.writtenNs
 }
 
+// beginWrites keeps the committed files that have yet to be shown before the branch's changes, as its first write does.
+func (b *Branch) beginWrites() {
+	if b.times.OwnTimes() == 0 {
+		b.nextTime()
+	}
+}
+
+// stampDir makes a directory newer than every file so far, since one may have been built from its names.
+func (b *Branch) stampDir(e *entry) {
+	e.mtimeNs = max(b.world.Now().UnixNano(), b.times.Latest()+1, e.mtimeNs+1)
+}
+
 // settleLastWrite moves the last write past the file that it replaces. That depends on its size, so it is put off until
 // the time is shown or another file is written.
 func (b *Branch) settleLastWrite() {

@@ -110,6 +110,11 @@ func (r *rebase) timing(moveFiles func() error) error {
 		}
 	}
 	r.arrive(r.seen, r.head, len(kept) == 0)
+	for _, e := range r.entries {
+		if r.changedAt[keys.Names(e.path)] != 0 {
+			r.stampDir(e)
+		}
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -110,6 +111,12 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 			t.file.mtimeNs = is
 		} else if t.file != nil {
 			t.file.writtenNs = is
+		}
+	}
+	for _, e := range b.entries { // directories' times are not saved, so one whose names have changed comes last
+		if e.changed && !e.dir && (e.file == nil || !e.wasFile()) {
+			b.beginWrites()
+			b.stampDir(b.entryAt(keys.Parent(e.path)))
 		}
 	}
 }

@@ -28,7 +28,10 @@ func (b *Branch) set(found *entry, f *file, dir bool) *entry {
 		e.vacated, e.removedNs = true, b.times.Latest()+1
 	}
 
-	b.entryAt(keys.Parent(e.path)).mtimeNs = b.world.Now().UnixNano()
+	if !dir {
+		b.beginWrites()
+	}
+	b.stampDir(b.entryAt(keys.Parent(e.path)))
 	b.linkAncestors(e)
 	return e
 }

@@ -25,7 +25,7 @@ func (m *Mount) entry(n *node, path string, info agent.Info) fuse.EntryOut {
 
 func (m *Mount) attributes(n *node, info agent.Info) fuse.Attr {
 	if n.kind == agent.ModeDir {
-		info.MtimeNs = max(info.MtimeNs, m.nodes.changedNs(n))
+		info.MtimeNs = m.nodes.showTime(n, info.MtimeNs)
 		info.Mode ^= n.toggled.Load()
 	}
 	attributes := fuse.Attr{

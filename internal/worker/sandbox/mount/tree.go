@@ -208,8 +208,10 @@ func (t *tree) touch(dir *node) {
 	dir.changedNs = max(time.Now().UnixNano(), dir.changedNs+1)
 }
 
-func (t *tree) changedNs(dir *node) int64 {
+// showTime returns a directory's time, given the branch's. That may be ahead of the clock, and the next change passes it.
+func (t *tree) showTime(dir *node, branchNs int64) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	dir.changedNs = max(dir.changedNs, branchNs)
 	return dir.changedNs
 }

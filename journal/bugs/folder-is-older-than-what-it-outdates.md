@@ -1,0 +1,15 @@
+# A folder was older than what it outdated
+
+**Who found it.** A tester of the core, a model that wrote none of the code.
+
+**How it showed.** An output depended on a folder. After a file left the folder, `make` kept the output, and it landed. That took a file ahead of the clock, a repair or a snapshot. `touch` on a folder did nothing.
+
+**Cause.** A folder's time was the clock's, or the start of the attempt, and had no place in the branch's [order of files](../order-of-files.md).
+
+**Fix.** A change to its names, a `touch`, and a refresh or repair that finds other names there all put a folder after every file so far. So does loading a branch that had changed its names, which can cost a needless build.
+A removal now counts as the branch's first write, so the [shared second](quick-rewrites-share-a-second.md) can follow one too.
+
+**What is left.** A folder that an earlier commit changed has the attempt's start, which is before an output that is ahead of the clock.
+Putting every folder after every committed file would fix the end of their times at the first look at any folder. Every run would then see quick rewrites in one second. That was rejected on paper.
+
+**Test.** `faults/mount/folder-is-older-than-what-it-outdates.sh`. Its case `commit` fails unless the machine is too slow to put a file ahead.
