@@ -1,0 +1,11 @@
+# An import dropped a line that an agent had added too
+
+**Who found it.** A tester of the clients, a model that wrote none of the code.
+
+**How it showed.** Both sides appended the same line, and the import exited 0 with one of the two. The manual says that they conflict.
+
+**Cause.** Equal files were taken to agree before the rule was asked.
+
+**Fix.** Under `append` and `changelog`, the question comes first. Under `keys`, equal files still agree, so one of two equal steps of a count is lost. Asking that rule would also refuse a version's bump that git had only copied, and any equal change to a file that it cannot parse, so that was not done.
+
+**Test.** `faults/bridge/import-swallows-an-equal-addition.sh`. Its case `count` is expected to fail.
