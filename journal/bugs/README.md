@@ -809,7 +809,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A closed `/cache` stayed closed](closed-cache-stays-closed.md) | workers | fixed |
 | [A rotation stopped a lone worker](rotation-stops-a-lone-worker.md) | operator | fixed |
 | [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | fixed |
-| [A restored snapshot lands an ignored file (open)](restored-snapshot-differs.md) | operator | open |
+| [A restored snapshot lands an ignored file](restored-snapshot-differs.md) | operator | fixed |
 | [A restored snapshot cannot be applied (open)](restored-snapshot-cannot-be-applied.md) | operator | open |
 | [A new or deleted file skips its rule's check](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
 | [A restored snapshot cannot be applied](restored-snapshot-cannot-be-applied.md) | operator | fixed |

@@ -1,4 +1,4 @@
-# A restored snapshot lands an ignored file (open)
+# A restored snapshot lands an ignored file
 
 **Who found it.** A tester of the operator's tools, a model that wrote none of the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** It is the price of [an earlier fix](restored-snapshot-keeps-half-under-a-new-ignore.md): `oweStaleReads` marks such files as tracked for good.
 
-**Fix.** None. Undoing that fix would lose work. The mark should last only until a refresh, which needs a new field in a saved branch.
+**Fix.** The mark is saved as one that lasts only until a program is told, and a refresh or a repair takes it away. It stays if a file of the workspace has been moved there meanwhile.
 
-**Test.** `faults/operator/restored-snapshot-differs.sh`, which is expected to fail.
+**Test.** `faults/operator/restored-snapshot-differs.sh`. Its branch now reads `.gitignore` first, since the script sometimes passed without the fix.

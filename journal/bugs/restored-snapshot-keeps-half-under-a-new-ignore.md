@@ -6,6 +6,6 @@
 
 **Cause.** A backup moves the snapshot to the new `.gitignore`, though no agent has heard of it.
 
-**Fix.** When such a move passes a change to one, the files that would have landed are marked as tracked. They then land even after a refresh, which would have ignored them in the first cluster.
+**Fix.** When such a move passes a change to one, the files that would have landed are marked as tracked. That lasts [until a refresh or a repair](restored-snapshot-differs.md).
 
 **Test.** `faults/rollout/restored-snapshot-keeps-half-under-a-new-ignore.sh`.

@@ -24,6 +24,8 @@ type lineage struct {
 	taken bool
 	// indexed says that git's index has the path.
 	indexed bool
+	// untilTold says that it is tracked only because no program has heard of a newer .gitignore.
+	untilTold bool
 }
 
 // isHome reports whether a lineage begins at an entry.
@@ -42,6 +44,9 @@ func (e *entry) home() *entry {
 
 // isTracked reports whether the file at an entry is the workspace's, whatever .gitignore says.
 func (e *entry) isTracked() bool { return e.isHome() || !e.vacated && e.home() != nil }
+
+// isSpared reports whether a lineage that begins here lasts only until a program is told.
+func (e *entry) isSpared() bool { return e.untilTold && !e.wasFile() && !e.indexed }
 
 // isDisplaced reports whether another file of the workspace has a path that a tracked one came by.
 func (e *entry) isDisplaced() bool {
@@ -86,8 +91,17 @@ func (e *entry) setOrigin(origin *entry) {
 
 // track begins a lineage.
 func (e *entry) track() {
-	e.tracked = true
+	e.tracked, e.untilTold = true, false
 	e.setOrigin(nil)
+}
+
+// obeyNewIgnores has .gitignore judge the files that were spared while no program had heard of its change.
+func (b *Branch) obeyNewIgnores() {
+	for _, e := range b.entries {
+		if e.untilTold {
+			e.tracked, e.untilTold = false, false
+		}
+	}
 }
 
 // inherit comes before an entry is given the file at source. It reports whether it takes that one's lineage.
@@ -97,6 +111,9 @@ func (e *entry) inherit(source *entry, follows bool) bool {
 		from = lineage{tracked: true, origin: source}
 	} else if follows {
 		from.origin = source
+	}
+	if source.isTracked() && !source.home().isSpared() { // a file of the workspace must stay one
+		e.untilTold = false
 	}
 	switch {
 	case !from.tracked, gitignore.InGitDir(e.path) && !gitignore.InGitDir(source.path):

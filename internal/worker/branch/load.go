@@ -209,6 +209,7 @@ func (b *Branch) loadEntry(e *entry, saved *pb.SavedEntry) {
 	e.contentRead, e.wasVisible, e.updated = saved.ContentRead, saved.WasVisible, saved.Updated
 	e.changed, e.dir, e.mergedAt = saved.Changed, saved.Dir, saved.MergedAt
 	e.replaced, e.tracked, e.probed = saved.Replaced, saved.Tracked, saved.Probed
+	e.untilTold = saved.TrackedUntilTold
 	if e.reliance != unread {
 		b.count(keys.File(e.path))
 	}
@@ -322,8 +323,8 @@ func (b *Branch) oweStaleReads() error {
 	isIgnoreFile := func(path string) bool { return baseName(path) == ".gitignore" }
 	if slices.ContainsFunc(slices.Collect(maps.Keys(r.files)), isIgnoreFile) { // no agent has heard of the new rules
 		for _, m := range effects.Mutations {
-			if m.Op == pb.Mutation_PUT_FILE {
-				b.paths[m.Key].tracked = true
+			if e := b.paths[m.Key]; m.Op == pb.Mutation_PUT_FILE && !e.tracked {
+				e.tracked, e.untilTold = true, true
 			}
 		}
 	}

@@ -175,6 +175,7 @@ func (b *Branch) Told() {
 		}
 		err := b.dropShown()
 		b.untold, b.asMade = false, false
+		b.obeyNewIgnores()
 		return b.stored(err)
 	})
 }

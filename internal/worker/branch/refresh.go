@@ -135,6 +135,7 @@ func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 	if err := r.move(); err != nil {
 		return nil, b.fail(err) // it is half way
 	}
+	b.obeyNewIgnores()
 	stale, err := b.payDebts()
 	return stale, b.stored(err)
 }

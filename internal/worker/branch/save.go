@@ -169,7 +169,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 		return saved, nil
 	}
 	saved.Changed, saved.Dir, saved.MergedAt = e.changed, e.dir, e.mergedAt
-	saved.Replaced, saved.Tracked = e.replaced, e.tracked
+	saved.Replaced, saved.Tracked, saved.TrackedUntilTold = e.replaced, e.tracked, e.untilTold
 	saved.Follows, saved.Vacated, saved.Indexed, saved.Taken = e.follows, e.vacated, e.indexed, e.taken
 	if parent := b.paths[keys.Parent(e.path)]; parent != nil {
 		saved.Linked = parent.children[baseName(e.path)] == e

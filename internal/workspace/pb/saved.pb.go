@@ -661,17 +661,19 @@ type SavedEntry struct {
 	Renames     []string               `protobuf:"bytes,15,rep,name=renames,proto3" json:"renames,omitempty"`
 	MergedAt    uint64                 `protobuf:"varint,16,opt,name=merged_at,json=mergedAt,proto3" json:"merged_at,omitempty"`
 	// It is among its parent's children.
-	Linked        bool  `protobuf:"varint,17,opt,name=linked,proto3" json:"linked,omitempty"`
-	Probed        bool  `protobuf:"varint,30,opt,name=probed,proto3" json:"probed,omitempty"`
-	TimeShown     bool  `protobuf:"varint,18,opt,name=time_shown,json=timeShown,proto3" json:"time_shown,omitempty"`
-	Updated       bool  `protobuf:"varint,19,opt,name=updated,proto3" json:"updated,omitempty"`
-	ShownNs       int64 `protobuf:"varint,40,opt,name=shown_ns,json=shownNs,proto3" json:"shown_ns,omitempty"`
-	Vacated       bool  `protobuf:"varint,41,opt,name=vacated,proto3" json:"vacated,omitempty"`
-	Follows       bool  `protobuf:"varint,42,opt,name=follows,proto3" json:"follows,omitempty"`
-	Taken         bool  `protobuf:"varint,49,opt,name=taken,proto3" json:"taken,omitempty"`
-	Indexed       bool  `protobuf:"varint,43,opt,name=indexed,proto3" json:"indexed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Linked    bool  `protobuf:"varint,17,opt,name=linked,proto3" json:"linked,omitempty"`
+	Probed    bool  `protobuf:"varint,30,opt,name=probed,proto3" json:"probed,omitempty"`
+	TimeShown bool  `protobuf:"varint,18,opt,name=time_shown,json=timeShown,proto3" json:"time_shown,omitempty"`
+	Updated   bool  `protobuf:"varint,19,opt,name=updated,proto3" json:"updated,omitempty"`
+	ShownNs   int64 `protobuf:"varint,40,opt,name=shown_ns,json=shownNs,proto3" json:"shown_ns,omitempty"`
+	Vacated   bool  `protobuf:"varint,41,opt,name=vacated,proto3" json:"vacated,omitempty"`
+	Follows   bool  `protobuf:"varint,42,opt,name=follows,proto3" json:"follows,omitempty"`
+	Taken     bool  `protobuf:"varint,49,opt,name=taken,proto3" json:"taken,omitempty"`
+	Indexed   bool  `protobuf:"varint,43,opt,name=indexed,proto3" json:"indexed,omitempty"`
+	// It is tracked only until a program hears of a newer .gitignore.
+	TrackedUntilTold bool `protobuf:"varint,70,opt,name=tracked_until_told,json=trackedUntilTold,proto3" json:"tracked_until_told,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SavedEntry) Reset() {
@@ -875,6 +877,13 @@ func (x *SavedEntry) GetTaken() bool {
 func (x *SavedEntry) GetIndexed() bool {
 	if x != nil {
 		return x.Indexed
+	}
+	return false
+}
+
+func (x *SavedEntry) GetTrackedUntilTold() bool {
+	if x != nil {
+		return x.TrackedUntilTold
 	}
 	return false
 }
@@ -1709,7 +1718,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
 	"\bfirst_ns\x18\x03 \x01(\x03R\afirstNs\x12\x17\n" +
 	"\alast_ns\x18\x04 \x01(\x03R\x06lastNs\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xea\x05\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\x98\x06\n" +
 	"\n" +
 	"SavedEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
@@ -1740,7 +1749,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\avacated\x18) \x01(\bR\avacated\x12\x18\n" +
 	"\afollows\x18* \x01(\bR\afollows\x12\x14\n" +
 	"\x05taken\x181 \x01(\bR\x05taken\x12\x18\n" +
-	"\aindexed\x18+ \x01(\bR\aindexed\"\xd5\x01\n" +
+	"\aindexed\x18+ \x01(\bR\aindexed\x12,\n" +
+	"\x12tracked_until_told\x18F \x01(\bR\x10trackedUntilTold\"\xd5\x01\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x10\n" +

@@ -356,6 +356,7 @@ func (m *SavedEntry) CloneVT() *SavedEntry {
 	r.Follows = m.Follows
 	r.Taken = m.Taken
 	r.Indexed = m.Indexed
+	r.TrackedUntilTold = m.TrackedUntilTold
 	if rhs := m.Listing; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1229,6 +1230,9 @@ func (this *SavedEntry) EqualVT(that *SavedEntry) bool {
 		return false
 	}
 	if this.Taken != that.Taken {
+		return false
+	}
+	if this.TrackedUntilTold != that.TrackedUntilTold {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2364,6 +2368,18 @@ func (m *SavedEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrackedUntilTold {
+		i--
+		if m.TrackedUntilTold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Taken {
 		i--
@@ -3699,6 +3715,9 @@ func (m *SavedEntry) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Taken {
+		n += 3
+	}
+	if m.TrackedUntilTold {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6682,6 +6701,26 @@ func (m *SavedEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Taken = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrackedUntilTold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrackedUntilTold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11182,6 +11221,26 @@ func (m *SavedEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Taken = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrackedUntilTold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrackedUntilTold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
