@@ -80,7 +80,7 @@ func checkCall(call string) error {
 func (g *gateway) drive(ctx context.Context, request *pb.Drive) (*api.BranchReply, error) {
 	end, live, err := g.findRun(ctx, callerOf(ctx), request.Run)
 	if worker := g.reach(live.GetWorker()); worker != nil {
-		request.Tenant = live.Tenant
+		request.Tenant, request.ConfigEpoch = live.Tenant, callerOf(ctx).roster.config.Epoch
 		calling, cancel := context.WithTimeout(ctx, drivePatience)
 		defer cancel()
 		if driven, _ := workerapi.Drive.Call(calling, worker, request); driven.GetInvalid() != "" {

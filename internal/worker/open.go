@@ -18,6 +18,9 @@ func (w *worker) drive(ctx context.Context, request *pb.Drive) (*pb.Driven, erro
 	case run.open == nil:
 		return &pb.Driven{Invalid: "it is not an open branch"}, nil
 	}
+	if _, err := w.link.ConfigAtLeast(ctx, request.ConfigEpoch); err != nil {
+		return nil, err
+	}
 	reply, err := run.open.Drive(ctx, request)
 	if err != nil && !errors.Is(err, openbranch.ErrEnded) {
 		return &pb.Driven{Invalid: err.Error()}, nil

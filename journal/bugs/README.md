@@ -806,6 +806,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [One low store kept its shards](one-low-store-keeps-its-shards.md) | store | fixed |
 | [One lost piece stops its shard's copy](lost-piece-stops-a-copy.md) | store | open |
 | [A folder's import can lose for ever](folder-import-starves.md) | load | open |
+| [An open branch's next command got a withdrawn secret](next-command-gets-a-withdrawn-secret.md) | tenants | fixed |
 | [A closed `/cache` stayed closed](closed-cache-stays-closed.md) | workers | fixed |
 | [A rotation stopped a lone worker](rotation-stops-a-lone-worker.md) | operator | fixed |
 | [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | fixed |

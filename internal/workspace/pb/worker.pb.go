@@ -824,7 +824,9 @@ type Drive struct {
 	//	*Drive_Commit
 	//	*Drive_Close
 	//	*Drive_Extend
-	Call          isDrive_Call `protobuf_oneof:"call"`
+	Call isDrive_Call `protobuf_oneof:"call"`
+	// See Execute.
+	ConfigEpoch   uint64 `protobuf:"varint,7,opt,name=config_epoch,json=configEpoch,proto3" json:"config_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +925,13 @@ func (x *Drive) GetExtend() *api.ExtendRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Drive) GetConfigEpoch() uint64 {
+	if x != nil {
+		return x.ConfigEpoch
+	}
+	return 0
 }
 
 type isDrive_Call interface {
@@ -1340,7 +1349,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x126\n" +
 	"\achanges\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\achanges\x124\n" +
 	"\x06before\x18\x04 \x01(\v2\x1c.branchyard.cluster.MutationR\x06before\x12\x14\n" +
-	"\x05shown\x18\x05 \x01(\bR\x05shown\"\xca\x02\n" +
+	"\x05shown\x18\x05 \x01(\bR\x05shown\"\xed\x02\n" +
 	"\x05Drive\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x120\n" +
@@ -1348,7 +1357,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05input\x18\x04 \x01(\v2\x1f.branchyard.v1.ExecInputRequestH\x00R\x05input\x126\n" +
 	"\x06commit\x18\x05 \x01(\v2\x1c.branchyard.v1.CommitRequestH\x00R\x06commit\x123\n" +
 	"\x05close\x18\x06 \x01(\v2\x1b.branchyard.v1.CloseRequestH\x00R\x05close\x127\n" +
-	"\x06extend\x18\x82\x01 \x01(\v2\x1c.branchyard.v1.ExtendRequestH\x00R\x06extendB\x06\n" +
+	"\x06extend\x18\x82\x01 \x01(\v2\x1c.branchyard.v1.ExtendRequestH\x00R\x06extend\x12!\n" +
+	"\fconfig_epoch\x18\a \x01(\x04R\vconfigEpochB\x06\n" +
 	"\x04call\"T\n" +
 	"\x06Driven\x120\n" +
 	"\x05reply\x18\x01 \x01(\v2\x1a.branchyard.v1.BranchReplyR\x05reply\x12\x18\n" +

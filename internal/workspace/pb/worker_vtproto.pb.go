@@ -326,6 +326,7 @@ func (m *Drive) CloneVT() *Drive {
 	r := new(Drive)
 	r.Run = m.Run
 	r.Tenant = m.Tenant
+	r.ConfigEpoch = m.ConfigEpoch
 	if m.Call != nil {
 		r.Call = m.Call.(interface{ CloneVT() isDrive_Call }).CloneVT()
 	}
@@ -967,6 +968,9 @@ func (this *Drive) EqualVT(that *Drive) bool {
 		return false
 	}
 	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.ConfigEpoch != that.ConfigEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2152,6 +2156,11 @@ func (m *Drive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ConfigEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Tenant) > 0 {
 		i -= len(m.Tenant)
 		copy(dAtA[i:], m.Tenant)
@@ -2900,6 +2909,9 @@ func (m *Drive) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Call.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.ConfigEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5461,6 +5473,25 @@ func (m *Drive) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Drive_Close{Close: v}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigEpoch", wireType)
+			}
+			m.ConfigEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Extend", wireType)
@@ -8460,6 +8491,25 @@ func (m *Drive) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Drive_Close{Close: v}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigEpoch", wireType)
+			}
+			m.ConfigEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Extend", wireType)
