@@ -712,6 +712,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
 | [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | partly fixed |
 | [A folder was older than what it outdated](folder-is-older-than-what-it-outdates.md) | times | partly fixed |
+| [The repair of an apply showed a source older than its output](apply-repair-shows-source-older-than-output.md) | times | partly fixed |
+| [A dropped output is newer than the agent's edit (open)](dropped-output-is-newer-than-the-agents-edit.md) | times | open |
 | [A hard link made its source newer](hard-link-makes-its-source-newer.md) | times | fixed |
 | [A kept file shares a second with its edit](kept-file-shares-a-second-with-its-edit.md) | times | fixed |
 | [A caller's check undid the required one](own-check-undoes-the-required-one.md) | checks | fixed |

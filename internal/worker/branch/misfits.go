@@ -38,6 +38,7 @@ func (b *Branch) OweMisfits(kept *pb.Kept, stale, leftOut []string) ([]agent.Sta
 			}
 			return r.dropDependents()
 		})
+		b.timeMisfits(stale, changes)
 		return b.owedChanges(), err
 	})
 }

@@ -118,6 +118,20 @@ func (r *rebase) timing(moveFiles func() error) error {
 	return nil
 }
 
+// timeMisfits puts the stale files that some kept changes leave alone after those, which may have been built from them.
+func (b *Branch) timeMisfits(stale []string, changes map[string]*pb.Mutation) {
+	var files []*entry
+	for _, name := range stale {
+		if e := b.paths[name]; e != nil && !e.changed && e.wasFile() && changes[name] == nil && b.dropped[name] == nil {
+			files = append(files, e)
+		}
+	}
+	slices.SortStableFunc(files, func(x, y *entry) int { return byCommit(x.base, y.base) })
+	for _, e := range files {
+		e.shownNs = b.nextTime()
+	}
+}
+
 // rivalsFile returns what is now committed at a write's path, or nil if that has not changed.
 func (r *rebase) rivalsFile(w ownWrite) *pb.Entry {
 	if c := r.files[w.entry.path]; c != nil {
