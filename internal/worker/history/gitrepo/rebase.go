@@ -197,14 +197,12 @@ func (b *rebase) moveIndex(c cone) error {
 		if before == after {
 			continue
 		}
-		merged := after
-		if len(entries) == 1 && entries[0].Stage == 0 {
-			if merged, err = b.moveNode(path, before, entries[0].Node, after); err != nil {
+		for i := range entries { // of a conflict, each side takes in the change
+			if entries[i].Node, err = b.moveNode(path, before, entries[i].Node, after); err != nil {
 				return err
 			}
-			entries[0].Node = merged
 		}
-		if merged == after {
+		if !slices.ContainsFunc(entries, func(entry gitformat.Entry) bool { return entry.Node != after }) {
 			delete(changes, path)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
@@ -46,7 +48,11 @@ func (c *call) readWritten(way *widening, named []gitformat.ID) error {
 	if err != nil {
 		return err
 	}
-	newer, err := c.differingFiles(append(c.reached(way), changed...), way.trunk.head, version)
+	missing, err := c.deletedFromCone(way)
+	if err != nil {
+		return err
+	}
+	newer, err := c.differingFiles(slices.Concat(c.reached(way), changed, missing), way.trunk.head, version)
 	if len(newer) == 0 {
 		return err
 	}
@@ -56,6 +62,50 @@ func (c *call) readWritten(way *widening, named []gitformat.ID) error {
 		}
 	}
 	return errBehind
+}
+
+// deletedFromCone returns the files of the index that the command's pathspecs may match, and that other runs have deleted
+// since the repository last moved. Git restores any such file that it finds missing.
+func (c *call) deletedFromCone(way *widening) ([]string, error) {
+	if !c.OnlyPaths {
+		return nil, nil
+	}
+	deleted := c.newWidening(way.trunk, cone{})
+	for dir := range way.cone {
+		if !slices.ContainsFunc(c.Paths, func(path string) bool { return access.Within(dir, path) }) {
+			continue
+		}
+		paths, err := c.namesChangedSinceShown(ownNames(dir))
+		for i := 0; err == nil && i < len(paths); i++ {
+			var node gitformat.Node
+			if node, err = way.trunk.node(paths[i]); node.Mode != 0 && !node.IsTree() && c.Rules().CanRead(paths[i]) {
+				deleted.differing[paths[i]] = true
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.reached(deleted), nil
+}
+
+// refuseOutdatedWrite covers a deletion that the snapshot passes only while git runs.
+func (r *Repository) refuseOutdatedWrite(by branch.FS, path string) error {
+	if r.current.Load() == nil || r.Checkout != nil || path == "" || by.Program == nil || by.Words == nil {
+		return nil
+	}
+	shown, version := r.shownVersion.Load(), r.Branch.Version()
+	if shown == version || by.Program() != gitcall.Program {
+		return nil
+	}
+	if command, _ := splitCommand(by.Words()); command != "checkout" && command != "restore" {
+		return nil
+	}
+	newer, err := r.differingFiles([]string{path}, shown, version)
+	if len(newer) == 0 {
+		return err
+	}
+	return r.Branch.RefusePast(path, shown)
 }
 
 // reached returns those of the differing files that the command's pathspecs may match.

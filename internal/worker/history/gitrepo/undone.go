@@ -66,6 +66,9 @@ type judgement struct {
 
 // NoteChange implements branch.Repository.
 func (r *Repository) NoteChange(by branch.FS, path string, replaces bool) error {
+	if err := r.refuseOutdatedWrite(by, path); err != nil {
+		return err
+	}
 	return r.judgeFiles(func(j judgement) error {
 		if path == "" {
 			return j.reviewAll()
