@@ -84,7 +84,7 @@ func TestWhatGitShowsWithoutNamingItIsARead(t *testing.T) {
 		}
 	}
 	const looks = "echo 1 >> top; git add top; git status; git diff HEAD; git log --stat -S line; git show; git ls-tree HEAD z/\n" +
-		"git diff --raw v1 HEAD -- z; git rev-parse HEAD:z; git diff --stat v1 0000001 -- far; git diff origin/main; echo HEAD:z/f | git cat-file --batch"
+		"git diff --raw v1 HEAD -- z; git rev-parse HEAD:z; git diff --stat v1 0000001 -- far; git diff origin/main; git fetch origin main; echo HEAD:z/f | git cat-file --batch"
 	if got := c.lookAndRefresh(looks, "echo 3 | tee -a a/b/f d/f far/x/y/f d/newest"); got != "" {
 		t.Errorf("commands that show none of these files depend on:\n%s", got)
 	}

@@ -7,5 +7,6 @@
 **Cause.** Each file whose id it printed was a read. The names were not, nor were the ids of the trees.
 
 **Fix.** It prints the root's id, so it reads the whole workspace, as `write-tree` does.
+The first try also counted `--quiet`, which prints nothing, and which `git fetch` runs. `git/fetch-head-undoes-rivals` showed that.
 
 **Test.** `TestWhatGitShowsWithoutNamingItIsARead`.

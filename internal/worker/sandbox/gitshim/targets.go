@@ -51,8 +51,8 @@ func (c *command) printsRootID() bool {
 		return isOption(word) && !slices.ContainsFunc([]string{"--date", "--grep", "-S", "-G"}, starts) &&
 			(strings.Contains(strings.ToLower(word), "%t") || strings.Contains(word, "%(tree"))
 	}
-	return c.name == "write-tree" || c.history && slices.ContainsFunc(c.args, listsObjects) ||
-		(c.history || c.name == "for-each-ref") && slices.ContainsFunc(c.args, isFormat)
+	lists := c.history && slices.ContainsFunc(c.args, listsObjects) && !slices.Contains(c.args, "--quiet") // as fetch runs it
+	return c.name == "write-tree" || lists || (c.history || c.name == "for-each-ref") && slices.ContainsFunc(c.args, isFormat)
 }
 
 func listsObjects(option string) bool { return strings.HasPrefix(option, "--objects") }
