@@ -835,3 +835,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An import dropped a line that an agent had added too](import-swallows-an-equal-addition.md) | imports | fixed in part |
 | [A file that git's own lists ignore lands unseen (open)](excluded-file-lands-unseen.md) | git | open |
 | [A lock on an image's file is felt by another tenant (open)](lock-on-an-image-stops-another-tenant.md) | sandbox | open |
+| [A stale snapshot could not land after a change of policy](snapshot-cannot-land-after-a-policy-change.md) | repairs | fixed |
