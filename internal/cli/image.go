@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/ociimage"
 )
 
@@ -47,11 +49,7 @@ Adding a name again replaces its image for every sandbox that starts afterwards.
 		if _, err := c.Cluster.AddImage(c.Context(), name, nil, *tenants...); err != nil {
 			return err
 		}
-		manifest, err := storeImage(c, source, *platform)
-		if err != nil {
-			return fmt.Errorf("%s: %w", source, err)
-		}
-		added, err := c.Cluster.AddImage(c.Context(), name, manifest, *tenants...)
+		added, err := addImage(c, name, source, *platform, *tenants)
 		if err != nil {
 			return err
 		}
@@ -60,7 +58,9 @@ Adding a name again replaces its image for every sandbox that starts afterwards.
 	return command
 }
 
-func storeImage(c Call, source, platform string) (*api.ImageManifest, error) {
+// addImage stores the parts again if one has gone meanwhile, with the last image that shared it.
+func addImage(c Call, name, source, platform string, tenants []string) (*api.Image, error) {
+	const tries = 5
 	scratch, err := os.MkdirTemp("", "branchyard-image-")
 	if err != nil {
 		return nil, err
@@ -68,13 +68,22 @@ func storeImage(c Call, source, platform string) (*api.ImageManifest, error) {
 	defer os.RemoveAll(scratch)
 	found, err := ociimage.Open(c.Context(), source, platform, scratch)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", source, err)
 	}
 	progress := NewProgress()
 	defer progress.End()
-	return ociimage.Store(c.Context(), c.Cluster, found, scratch, func(bytes int64) {
-		progress.Show("%s stored", humanize.IBytes(uint64(bytes)))
-	})
+	for try := 1; ; try++ {
+		manifest, err := ociimage.Store(c.Context(), c.Cluster, found, scratch, func(bytes int64) {
+			progress.Show("%s stored", humanize.IBytes(uint64(bytes)))
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", source, err)
+		}
+		added, err := c.Cluster.AddImage(c.Context(), name, manifest, tenants...)
+		if try == tries || !errors.Is(err, client.ErrNotFound) {
+			return added, err
+		}
+	}
 }
 
 func listImages(c Call) error {

@@ -836,3 +836,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A file that git's own lists ignore lands unseen (open)](excluded-file-lands-unseen.md) | git | open |
 | [A lock on an image's file is felt by another tenant (open)](lock-on-an-image-stops-another-tenant.md) | sandbox | open |
 | [A stale snapshot could not land after a change of policy](snapshot-cannot-land-after-a-policy-change.md) | repairs | fixed |
+| [A narrowed prefix threw away a run's work](narrowed-prefix-throws-away-the-work.md) | tenants | fixed |
+| [`image add` failed beside a removal](image-add-fails-beside-a-removal.md) | images | fixed |
+| [The tenant `default`'s limits stopped the operator](default-time-limit-kills-the-operators-revert.md) | tenants | fixed |
+| [Without cgroups, a check that cannot fork may pass (open)](check-passes-out-of-processes-without-cgroups.md) | checks | open |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
@@ -155,6 +156,19 @@ func (s *session) salvage(err error) error {
 		e.detail += " " + sentence(fmt.Errorf("its changes were not kept: %w", failure))
 	} else if s.work.empty && !e.keeps {
 		s.holdWork(nil)
+	}
+	return e
+}
+
+// keepIfNarrowed takes the error of sealing. It keeps an agent's work that is forbidden if the tenant's prefixes have changed under it.
+func (s *session) keepIfNarrowed(err error) error {
+	if !errors.Is(err, branch.ErrForbidden) || s.applying() != nil ||
+		slices.Equal(s.tenant.GetWritePrefixes(), s.currentTenant().GetWritePrefixes()) {
+		return err
+	}
+	e := endingOf(err, nil)
+	if failure := s.keepIfWhole(); failure != nil {
+		e.detail += " " + sentence(fmt.Errorf("its changes were not kept: %w", failure))
 	}
 	return e
 }

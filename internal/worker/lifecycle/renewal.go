@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -62,6 +63,13 @@ func (w *watch) logRenewal() {
 }
 
 func (r *Run) longestTimeLimit() time.Duration {
-	allowed := time.Duration(r.currentTenant().GetMaxTimeoutMs()) * time.Millisecond
-	return min(cmp.Or(allowed, limits.MaxTimeout), limits.MaxTimeout)
+	return min(cmp.Or(r.allowedTime(r.currentTenant()), limits.MaxTimeout), limits.MaxTimeout)
+}
+
+// allowedTime returns the tenant's quota of time, or zero if none binds the run.
+func (r *Run) allowedTime(tenant *api.Tenant) time.Duration {
+	if r.request.Operators() {
+		return 0
+	}
+	return time.Duration(tenant.GetMaxTimeoutMs()) * time.Millisecond
 }

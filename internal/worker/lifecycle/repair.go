@@ -65,7 +65,7 @@ func (s *session) sealWork() error {
 		return err
 	}
 	if err := s.seal(); err != nil {
-		return err
+		return s.keepIfNarrowed(err)
 	}
 	if err := s.checkScratch(); errors.Is(err, limits.ErrOutgrown) {
 		return s.outgrown()

@@ -241,7 +241,7 @@ func (r *Run) timeLimit() time.Duration {
 		return min(time.Duration(extended), r.longestTimeLimit())
 	}
 	limit := cmp.Or(time.Duration(r.spec.TimeoutMs)*time.Millisecond, limits.DefaultTimeout)
-	return min(limit, r.longestTimeLimit(), cmp.Or(time.Duration(r.tenant.GetMaxTimeoutMs())*time.Millisecond, limit))
+	return min(limit, r.longestTimeLimit(), cmp.Or(r.allowedTime(r.tenant), limit))
 }
 
 // fewerAttempts returns the caller's limit on attempts, or zero if it is not below the usual one.
@@ -357,6 +357,9 @@ func (r *Run) branchOptions(version uint64) branch.Options {
 	options.Searches = r.searchSource()
 	if options.DryRun = r.dry(); !options.DryRun {
 		options.MaxReads = int(cmp.Or(options.Tenant.MaxReads, limits.DefaultReads))
+		if r.request.Operators() {
+			options.MaxReads = max(options.MaxReads, limits.DefaultReads)
+		}
 	}
 	return options
 }

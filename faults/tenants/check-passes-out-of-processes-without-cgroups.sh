@@ -1,0 +1,17 @@
+#!/bin/bash
+# A required check that could not start a process must fail. On a worker with no cgroups, as one that is not root usually is, it
+# passes if it takes that for "nothing found", and the change that it forbids lands. With cgroups the same run ends `check_failed`.
+# Breaks: docs/sandbox.md, "A check fails, however it exits ... if it could not start a process". The exceptions there, and what
+#   sandbox.md and security.md say is lost without cgroups (CPU weights, memory), do not include it.
+# Cause (read): internal/worker/sandbox/refused.go, `kernelLimit`, asks only the cgroup; RLIMIT_NPROC refuses the fork unseen.
+# CONTROL=1 leaves out --no-cgroups.
+. "$(dirname "$0")/../lib.sh"
+flags=(--no-cgroups); [ -z "${CONTROL:-}" ] || flags=()
+must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 "${flags[@]}"
+# It scans each file in a process of its own, and fails if one of them reports a match.
+must by tenant set red --max-processes 20 --required-check '! (for file in *.txt; do (sleep 1; grep FORBIDDEN "$file") & done; wait) | grep -q .'
+by run --tenant red -- sh -c 'echo FORBIDDEN >z.txt' 2>&1 | grep -q check_failed || exit 2
+if by run --tenant red -- sh -c 'for n in $(seq 40); do echo fine >$n.txt; done; echo FORBIDDEN >z.txt'; then
+	fail "the check could not fork, and z.txt has landed with: $(by cat z.txt)"
+fi
+echo ok
