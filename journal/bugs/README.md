@@ -840,3 +840,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`image add` failed beside a removal](image-add-fails-beside-a-removal.md) | images | fixed |
 | [The tenant `default`'s limits stopped the operator](default-time-limit-kills-the-operators-revert.md) | tenants | fixed |
 | [Without cgroups, a check that cannot fork may pass (open)](check-passes-out-of-processes-without-cgroups.md) | checks | open |
+| [A commit of a chmod or a rename makes a stale output current (open)](chmod-alone-makes-a-stale-output-current.md) | times | open |
