@@ -342,6 +342,8 @@ func (c *call) widen(s *state, named []gitformat.ID) error {
 		if err := c.readWritten(w, named); err != nil {
 			return err
 		}
+	} else if err := c.checkCommittedFolders(s.trunk); err != nil {
+		return err
 	}
 	for id := range w.seen { // a rebase, or a range to pick, starts from each commit on the way
 		if err := c.replaceTreeOf(id, false); err != nil {

@@ -64,6 +64,25 @@ func (c *call) readWritten(way *widening, named []gitformat.ID) error {
 	return errBehind
 }
 
+// checkCommittedFolders returns errBehind if git commit names a folder while the repository is behind the branch.
+// Git reads every file there, whatever the index vouches for, and would take other runs' changes for the agent's.
+func (c *call) checkCommittedFolders(t *trunk) error {
+	if !c.Parents || !c.ReadsPaths || !c.mayMove() {
+		return nil
+	}
+	for _, path := range c.Paths {
+		if path == "" {
+			return errBehind
+		}
+		if node, err := t.node(path); err != nil {
+			return err
+		} else if node.IsTree() {
+			return errBehind
+		}
+	}
+	return nil
+}
+
 // deletedFromCone returns the files of the index that the command's pathspecs may match, and that other runs have deleted
 // since the repository last moved. Git restores any such file that it finds missing.
 func (c *call) deletedFromCone(way *widening) ([]string, error) {
