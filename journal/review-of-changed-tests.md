@@ -50,6 +50,9 @@ A verdict of "kept" rests on reading, unless it gives a result.
 A tester of the fixes to stores read two more. `TestASmallStoreGetsTheShardsThatFit` is stricter than the expected failure that it replaces, since it asks for an exact layout, but it is told the true sizes.
 `store/slow-stores-waste-attempts` now varies the agents and not the store's speed. Its bound is the same, and it still fails.
 
+A tester of the fixes to checks read three more. `rules/new-file-skips-rule-check` and `tenants/repeated-checks-go-wrong` only gained assertions.
+`tenants/check-passes-out-of-descriptors` keeps its first case as it was, and gained one.
+
 ## Tests of 0.4 whose names are gone
 
 | test | successor, or what was deleted |

@@ -32,6 +32,8 @@ type Effects struct {
 
 	// The files for which Base stands in for File, unless something reads them strictly after all.
 	spared map[*entry]bool
+	// The files that are left out, unless they replace one.
+	scratch map[*entry]bool
 }
 
 // Content is the bytes of one written file: Data, or else Source. Data never changes.
@@ -89,6 +91,7 @@ func (b *Branch) netEffects(unfinished bool) (*Effects, error) {
 		}
 	}
 	effects := s.effects
+	effects.scratch = s.scratch
 	effects.Mutations = append(s.removals, effects.Mutations...)
 	for _, m := range b.data.mutations {
 		if m.Key != "" && (m.Op != pb.Mutation_ADD_COUNTER || m.Amount != 0) {

@@ -51,14 +51,17 @@ func (b *Branch) LacksRuleChecks() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return !b.options.RunsChecks && slices.ContainsFunc(b.entries, func(e *entry) bool {
-		return e.written() && b.guess(e.path).Check != ""
+		return b.writes(e) && b.guess(e.path).Check != ""
 	})
 }
 
-func (e *entry) written() bool { return e.changed && e.file != nil }
+// writes reports whether the branch leaves a file there that may land. Sealing tells which are scratch.
+func (b *Branch) writes(e *entry) bool {
+	return e.changed && e.file != nil && (e.wasFile() || b.sealed == nil || !b.sealed.scratch[e])
+}
 
 func (b *Branch) hasRuleCheck(e *entry) bool {
-	return e.written() && b.guess(e.path).Rule.Checked
+	return b.writes(e) && b.guess(e.path).Rule.Checked
 }
 
 // RuleOf returns what the policy says about a file. Nothing may be merged on its word.
