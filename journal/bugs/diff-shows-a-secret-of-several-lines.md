@@ -8,4 +8,7 @@
 
 **Fix.** Each line of 8 bytes or more is hidden too. That also hides a common line, such as a key's header, wherever it is printed. A shorter line still shows.
 
+**Cost.** A tester of the fix gave a kubeconfig as a secret, and `branch exec` then printed an unrelated file's `kind: ConfigMap` as `***Map`.
+Each line is also sought by itself. In one trial on a busy machine, 20 MB of output took 1.5 s and not 0.9 s under a secret of 50 lines, and 9.5 s and not 1.4 s under one of 800.
+
 **Test.** `faults/tenants/diff-shows-a-secret-of-several-lines.sh`.
