@@ -95,7 +95,7 @@ func (c *call) open() error {
 	} else if err := c.dependOnListed(c.listings(""), identified); err != nil { // the repository may be behind the branch
 		return err
 	}
-	c.reply.HasOlder = len(c.older) > 0
+	c.reply.HasOlder = len(c.older) > 0 || len(c.current.Load().trunk.former) > 0
 	if c.Asked {
 		c.logged = 0
 	} else if (c.FollowsFiles || c.ShowsTrees) && !c.Nested {

@@ -24,23 +24,32 @@ const olderCommits, olderPaths = 100, 64
 const graftsPath = ".git/info/grafts"
 
 // graftOlder replies with the command's file of grafts. One that lists commits gets only those of its own files, unless
-// it starts from an older one.
+// it starts from an older one. One that starts from a former commit gets that as a parent of the trunk's oldest.
 func (c *call) graftOlder(t *trunk) error {
 	own, err := c.olderOfPaths(t)
-	if len(c.older) == 0 || err != nil {
+	if len(c.older) == 0 && len(t.former) == 0 || err != nil {
 		return err
 	}
-	c.reply.Grafts = graftsPath
 	if len(own) > 0 {
 		c.graftAll(t, c.written)
 	}
-	if !c.FollowsFiles && !c.ShowsTrees {
-		return nil
-	}
-	if inUse, err := c.usesOlder(); inUse || err != nil {
+	starts, err := c.startingPoints()
+	if err != nil {
 		return err
 	}
-	content := grafts(own, t.commits[0], nil)
+	former := slices.DeleteFunc(slices.Clone(starts), func(id gitformat.ID) bool { return !t.former[id] })
+	var content []byte
+	switch {
+	case len(former) > 0:
+		content = grafts(c.older, t.commits[0], slices.Concat(t.roots, former))
+	case len(c.older) == 0:
+		return nil
+	case !c.FollowsFiles && !c.ShowsTrees || slices.ContainsFunc(starts, c.isOlderCommit):
+		c.reply.Grafts = graftsPath
+		return nil
+	default:
+		content = grafts(own, t.commits[0], nil)
+	}
 	if c.reply.Grafts = gitcall.OwnDir + "/grafts-" + madeUpID(string(content)).String(); !c.has(c.reply.Grafts) {
 		c.written[c.reply.Grafts] = content
 	}
@@ -55,45 +64,52 @@ func (r *Repository) graftAll(t *trunk, written files) {
 	}
 }
 
-// grafts returns the file that puts some older versions, oldest first, under a commit that keeps some of its parents.
+// grafts returns the file that puts some older versions, oldest first, under a commit, beside some other parents.
 func grafts(older []*trunk, top *commit, kept []gitformat.ID) (file []byte) {
-	if len(older) == 0 {
-		return nil
-	}
-	for i, t := range older[1:] {
-		if t.base > 0 {
-			file = fmt.Appendln(file, t.commits[0].id, older[i].tip().id)
+	for i := 1; i < len(older); i++ {
+		if older[i].base > 0 {
+			file = fmt.Appendln(file, older[i].commits[0].id, older[i-1].tip().id)
 		}
 	}
-	file = fmt.Append(file, top.id, " ", older[len(older)-1].tip().id)
+	if len(older) > 0 {
+		kept = slices.Concat([]gitformat.ID{older[len(older)-1].tip().id}, kept)
+	} else if len(kept) == 0 {
+		return nil
+	}
+	file = fmt.Append(file, top.id)
 	for _, parent := range kept {
 		file = fmt.Append(file, " ", parent)
 	}
 	return append(file, '\n')
 }
 
-// usesOlder reports whether HEAD, or a commit that the command names, is an older one or is built on one.
-func (c *call) usesOlder() (_ bool, err error) {
-	isOlder := map[gitformat.ID]bool{}
-	for _, t := range c.older {
-		for _, commit := range t.commits {
-			isOlder[commit.id] = commit.importedTree == (gitformat.ID{}) // an imported one is an ancestor anyway
-		}
-	}
+// isOlderCommit leaves out an imported one, which is an ancestor anyway.
+func (r *Repository) isOlderCommit(id gitformat.ID) bool {
+	return slices.ContainsFunc(r.older, func(t *trunk) bool {
+		return slices.ContainsFunc(t.commits, func(c *commit) bool { return c.id == id && c.importedTree == (gitformat.ID{}) })
+	})
+}
+
+// startingPoints returns the commits that the run has not made, and that HEAD or a named commit is or is built on.
+func (c *call) startingPoints() (starts []gitformat.ID, err error) {
 	w, seen, next := walk{Repository: c.Repository}, map[gitformat.ID]bool{}, c.namedObjects()
 	for _, text := range c.Related {
 		id, _ := gitformat.ParseID(text)
 		next = append(next, id)
 	}
 	for ; len(next) > 0 && err == nil; next = next[1:] {
-		if id := next[0]; isOlder[id] {
-			return true, nil
-		} else if !seen[id] && c.isLocal(id) {
+		id := next[0]
+		if seen[id] {
+			continue
+		}
+		if seen[id] = true; c.isLocal(id) {
 			commit, _ := c.readCommit(id) // a tree has no parents
-			seen[id], next, err = true, append(next, commit.Parents...), w.step(1+len(commit.Parents))
+			next, err = append(next, commit.Parents...), w.step(1+len(commit.Parents))
+		} else {
+			starts = append(starts, id)
 		}
 	}
-	return false, err
+	return starts, err
 }
 
 // olderOfPaths returns, oldest first, the older versions that wrote the files whose commits the command lists.
