@@ -32,6 +32,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A slow run's source looked older than the output](make-misses-a-later-write.md) | branch | fixed |
 | [Different contents had one size and time](branches-share-size-and-time.md) | branch | fixed |
 | [A removed file's descriptor wrote to the next file](descriptor-leads-to-next-file.md) | branch | fixed |
+| [A refresh rewrote a running script](refresh-rewrites-a-running-script.md) | branch | fixed in part |
 | [A run committed nothing after a restart that nobody heard of](unheard-restart-commits-nothing.md) | branch | fixed |
 | [`open` with `O_CREAT` failed with `EEXIST`](create-races-a-typed-write.md) | branch | fixed |
 | [An open branch committed empty after a conflict that nobody heard of](unheard-conflict-commits.md) | clients | fixed |

@@ -125,6 +125,8 @@ type Branch struct {
 	times  times
 	sights Sights
 
+	running running
+
 	debts
 	looks      uint64 // see Looks
 	beganStale bool   // from a snapshot, as any new attempt would

@@ -64,6 +64,9 @@ func (b *Branch) mirrored(paths []string, apply func()) error {
 		return nil
 	}
 	return (*mirror).Change(paths, func() (changed []string) {
+		b.mu.Lock()
+		b.running.replaced = nil
+		b.mu.Unlock()
 		apply()
 		b.mu.Lock()
 		defer b.mu.Unlock()

@@ -245,6 +245,7 @@ func (r *rebase) moveEntry(e *entry) error {
 	if err := r.makeWay(e, c.at); err != nil {
 		return err
 	}
+	r.noteReplaced(e, c)
 	mayMerge, old := r.mayMerge(e, c), *e
 	r.forget(e)
 	defer r.unlink(&old)

@@ -21,22 +21,28 @@ var errRefreshFirst = withErrno(
 //
 // It drops no write. If it would have to, it leaves the branch as it is and returns a *Conflict, which the caller
 // counts as an abort before it calls RefreshAfterAbort. The judge is the guard's, or stands in if that has none.
+// There is a *Conflict too once the branch is Torn.
 func (b *Branch) Refresh(judge Judge) ([]agent.Stale, error) {
 	if current, err := b.advance(judge); current || err != nil {
 		return nil, err
 	}
-	return b.refresh(judge, false, b.refusal)
+	stale, err := b.refresh(judge, false, b.refusal)
+	return stale, cmp.Or(err, b.tornConflict())
 }
 
 // RefreshAfterAbort is Refresh for a branch that may be sealed, and that may drop writes. Each is handed back.
 // The guard is the new attempt's. The error is ErrCannotRepair if only a new branch will do.
 func (b *Branch) RefreshAfterAbort(judge Judge, guard Guard) ([]agent.Stale, error) {
-	return b.refresh(judge, true, func() error {
+	stale, err := b.refresh(judge, true, func() error {
 		if b.sealed == nil {
 			return b.refusal() // it has had the guard since BetweenAttempts
 		}
 		return b.reopen(guard)
 	})
+	if err = cmp.Or(err, b.Torn()); err != nil {
+		return nil, err
+	}
+	return stale, nil
 }
 
 // BetweenAttempts makes every call wait while the next attempt begins, and gives the branch that attempt's guard.

@@ -57,7 +57,7 @@ func (b *Branch) Repair(guard Guard) (stale []agent.Stale, err error) {
 			stale, err = r.describe()
 		}
 	})
-	if err = cmp.Or(refusal, err); err != nil {
+	if err = cmp.Or(refusal, err, b.Torn()); err != nil {
 		return nil, err
 	}
 	return stale, nil

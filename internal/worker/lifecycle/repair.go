@@ -88,7 +88,9 @@ func (s *session) sealWork() error {
 
 // undone says why the agent cannot have finished its work, or returns "". A dry run may keep what a snapshot owes.
 func (s *session) undone() string {
-	switch owed := s.branch.Owed(); {
+	switch owed, torn := s.branch.Owed(), s.branch.Torn(); {
+	case torn != nil:
+		return torn.Error()
 	case s.unheard.Load():
 		return "it did not wait to hear that its branch had started again, or had taken a message"
 	case len(s.deliveries.again().Stale) > 0:

@@ -25,6 +25,7 @@ const aliasName = "resized"
 
 // resize drops the content of a file that is in use, and tells the kernel its size. Programs must be paused.
 func (m *Mount) resize(dir *node, name string, n *node, path string) {
+	m.fs.NoteInUse(path)
 	n.changed.Store(true)
 	m.kernel.dropContent(n)
 	info, err := m.fs.Restat(path)
