@@ -33,6 +33,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Different contents had one size and time](branches-share-size-and-time.md) | branch | fixed |
 | [A removed file's descriptor wrote to the next file](descriptor-leads-to-next-file.md) | branch | fixed |
 | [A refresh rewrote a running script](refresh-rewrites-a-running-script.md) | branch | fixed in part |
+| [An open writer overwrote a rival's bytes](open-writer-overwrites-a-rivals-bytes.md) | branch | fixed in part |
+| [HEAD kept what a refresh dropped](head-keeps-what-a-refresh-dropped.md) | git | fixed |
+| [A bisection never ends across refreshes (open)](bisect-never-ends-across-refreshes.md) | git | open |
 | [A run committed nothing after a restart that nobody heard of](unheard-restart-commits-nothing.md) | branch | fixed |
 | [`open` with `O_CREAT` failed with `EEXIST`](create-races-a-typed-write.md) | branch | fixed |
 | [An open branch committed empty after a conflict that nobody heard of](unheard-conflict-commits.md) | clients | fixed |

@@ -126,6 +126,8 @@ type Branch struct {
 	sights Sights
 
 	running running
+	// droppedBy has, for each file whose change was dropped, the version that the branch was moving to.
+	droppedBy map[string]uint64
 
 	debts
 	looks      uint64 // see Looks
@@ -153,7 +155,7 @@ func New(ctx context.Context, world World, options Options) *Branch {
 func (b *Branch) clear() {
 	b.overlay, b.readSet = newOverlay(), readSet{}
 	b.data = data{space: &b.space, oversize: b.options.Oversize}
-	b.debts, b.times = debts{}, times{}
+	b.debts, b.times, b.droppedBy = debts{}, times{}, nil
 	b.space.retained, b.space.values, b.space.names, b.space.searches, b.space.dropped = 0, 0, 0, 0, 0
 	now := b.world.Now()
 	b.pauses = pauses{began: now, lastKey: now}

@@ -58,6 +58,18 @@ func (b *Branch) keepDropped(path string, fork uint64, before, after *file) erro
 	return cmp.Or(errAfter, errBefore)
 }
 
+// DroppedBetween returns the files whose changes were dropped as the branch went on from one version to another.
+func (b *Branch) DroppedBetween(from, to uint64) (paths []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for path, version := range b.droppedBy {
+		if from < version && version <= to {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
 // copyDropped returns, by name, the dropped writes for which wanted is true.
 func (b *Branch) copyDropped(wanted func(name string) bool) (copies []*pb.Dropped) {
 	for _, name := range slices.Sorted(maps.Keys(b.dropped)) {

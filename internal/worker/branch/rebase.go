@@ -245,7 +245,7 @@ func (r *rebase) moveEntry(e *entry) error {
 	if err := r.makeWay(e, c.at); err != nil {
 		return err
 	}
-	r.noteReplaced(e, c)
+	r.noteReplaced(e, c.at)
 	mayMerge, old := r.mayMerge(e, c), *e
 	r.forget(e)
 	defer r.unlink(&old)
@@ -271,6 +271,10 @@ func (r *rebase) handBack(d *debt, old *entry, fork uint64) error {
 	if !r.written[old.path] {
 		return nil
 	}
+	if r.droppedBy == nil {
+		r.droppedBy = map[string]uint64{}
+	}
+	r.droppedBy[old.path] = r.head
 	before, ours := origin{r.world.At(fork), old.path, old.base}.file(), cmp.Or(old.file, &file{})
 	if earlier := r.dropped[old.path]; earlier.GetShown() {
 		return r.handBackShown(d, earlier, ours)
@@ -407,6 +411,7 @@ func (r *rebase) dropDependents() error {
 		if err := r.makeWay(e, changedAt); err != nil {
 			return err
 		}
+		r.noteReplaced(e, changedAt)
 		old := *e
 		r.forget(e)
 		r.noteRenames(&old, changedAt)

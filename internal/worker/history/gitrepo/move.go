@@ -159,7 +159,10 @@ func (r *Repository) move(current *state, version uint64) error {
 }
 
 func (b *rebase) moveAll(c cone) error {
-	b.checkedOut, b.visited[b.head()] = true, true
+	b.checkedOut, b.visited[b.head()], b.dropped = true, true, cone{}
+	for _, path := range b.Branch.DroppedBetween(b.from.head, b.to.head) {
+		b.dropped.add(path)
+	}
 	if err := errors.Join(b.moveRef(b.headFile()), b.moveIndex(c)); err != nil {
 		return err
 	}

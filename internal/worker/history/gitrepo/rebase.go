@@ -36,7 +36,12 @@ type rebase struct {
 	written  files
 	// checkedOut says that the commits being moved lead to HEAD. The agent has been told of each change that they lose.
 	checkedOut bool
+	// dropped has the files whose changes the branch has dropped on the way, and their directories.
+	dropped cone
 }
+
+// loses reports whether the commits being moved must lose a change at or under a path, as the working tree has.
+func (b *rebase) loses(path string) bool { return b.checkedOut && b.dropped[path] }
 
 // moveCommit returns what takes a commit's place: itself, unless it descends from the old tip or must take in the newer
 // files anyway. One that an earlier move has left behind stays there, so that merging it is a true merge.
@@ -102,10 +107,10 @@ func (b *rebase) addCommit(object gitformat.Commit) (gitformat.ID, error) {
 
 // moveTree returns the zero id if nothing is left in the directory.
 func (b *rebase) moveTree(dir string, before, ours, after gitformat.ID) (gitformat.ID, error) {
-	switch before {
-	case ours:
+	switch {
+	case before == ours:
 		return after, nil
-	case after:
+	case before == after && !b.loses(dir):
 		return ours, nil
 	}
 	trees, names, err := b.readTrees(dir, before, ours, after)
@@ -134,9 +139,11 @@ func (b *rebase) moveNode(path string, before, ours, after gitformat.Node) (gitf
 	case !isFile(before) && !isFile(ours) && !isFile(after):
 		id, err := b.moveTree(path, before.ID, ours.ID, after.ID)
 		return gitformat.Node{Mode: gitformat.ModeTree, ID: id}, err
+	case b.loses(path) && !ours.IsTree():
+		return after, nil
 	case before == after:
 		return ours, nil
-	case ours == before || ours == after:
+	case ours == before || ours == after && !b.checkedOut: // in the working tree, a rule may keep both of two equal changes
 		return after, nil
 	case before.IsTree() && after.IsTree(): // whose ids may differ when their files do not
 		w := b.newWidening(b.to, cone{})
@@ -194,7 +201,7 @@ func (b *rebase) moveIndex(c cone) error {
 		if err := errors.Join(errBefore, errAfter); err != nil {
 			return err
 		}
-		if before == after {
+		if before == after && !b.loses(path) {
 			continue
 		}
 		for i := range entries { // of a conflict, each side takes in the change

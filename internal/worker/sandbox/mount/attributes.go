@@ -76,6 +76,7 @@ func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut
 		size, resized := in.GetSize()
 		if resized {
 			m.noteChange(r.node)
+			r.node.atOffset.Store(true)
 			file, err := m.content(r)
 			if err == nil {
 				err = file.Truncate(int64(size))

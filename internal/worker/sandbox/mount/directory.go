@@ -94,13 +94,18 @@ func (m *Mount) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fus
 			return fs.Mknod(path, in.Mode)
 		})
 	}
-	return m.create(&in.InHeader, name, out, func(fs branch.FS, path string) (agent.Info, error) {
+	status := m.create(&in.InHeader, name, out, func(fs branch.FS, path string) (agent.Info, error) {
 		info, err := fs.Create(path, in.Mode&permissionBits)
 		if errors.Is(err, syscall.EEXIST) { // a typed call has just made it. This has the kernel look again, and open it unless O_EXCL says not to
 			err = syscall.ESTALE
 		}
 		return info, err
 	})
+	if status.Ok() {
+		made, _, _ := m.nodes.resolve(out.NodeId)
+		made.atOffset.Store(true)
+	}
+	return status
 }
 
 // Mkdir makes a directory.

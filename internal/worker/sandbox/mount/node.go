@@ -55,6 +55,9 @@ type node struct {
 	changed  atomic.Bool
 	hasPages bool
 
+	// atOffset says that the last to write the file did not append, so a descriptor may have a place in its bytes.
+	atOffset atomic.Bool
+
 	// fetching is held while a part of the file is fetched, so that the kernel's next read does not fetch it too.
 	fetching sync.Mutex
 

@@ -25,9 +25,14 @@ const aliasName = "resized"
 
 // resize drops the content of a file that is in use, and tells the kernel its size. Programs must be paused.
 func (m *Mount) resize(dir *node, name string, n *node, path string) {
-	m.fs.NoteInUse(path)
+	atOffset := n.atOffset.Load()
+	moved := m.fs.NoteInUse(path, atOffset)
 	n.changed.Store(true)
 	m.kernel.dropContent(n)
+	if moved && atOffset {
+		m.nodes.remove(dir, name, nil) // or its writer would overwrite another run's bytes
+		return
+	}
 	info, err := m.fs.Restat(path)
 	if err != nil || info.Mode&agent.ModeType != n.kind {
 		m.nodes.remove(dir, name, nil) // or its descriptors would lead to the next file at that path

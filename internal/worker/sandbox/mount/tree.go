@@ -133,6 +133,7 @@ func (t *tree) forget(id, references uint64) {
 	}
 	if n.references -= min(references, n.references); n.references == 0 {
 		delete(t.byID, id)
+		n.atOffset.Store(false)
 		n.closeHandle()
 	}
 }
