@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -38,20 +39,24 @@ const errNoRoomForCopy = rpc.RemoteError("the gateway has no more memory for cop
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
 	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
-		if _, known := g.standingBy.Load(standByKey{request.Spec.GetId(), request.Digest}); known {
-			return &pb.Executed{}, stop.Err()
-		}
-		size, pool := int64(request.SizeVT()), forCopies
-		if !processPools()[pool].TryTake(request.Owner(), size) {
-			if pool = forLastCopies; request.AlsoKeptBy != 0 || !processPools()[pool].TryTake(request.Owner(), size) {
-				return nil, errNoRoomForCopy
-			}
-		}
-		kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), placedOn: request.PlacedOn, copyBytes: size, copyPool: pool}
-		kept.copyAt.Store(request.AlsoKeptBy)
-		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, kept.request).keep(kept)
-		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
+		return &pb.Executed{}, g.takeCopy(stop, request)
 	})
+}
+
+func (g *gateway) takeCopy(stop context.Context, request *pb.Execute) error {
+	if _, known := g.standingBy.Load(standByKey{request.Spec.GetId(), request.Digest}); known {
+		return stop.Err()
+	}
+	size, pool := int64(request.SizeVT()), forCopies
+	if !processPools()[pool].TryTake(request.Owner(), size) {
+		if pool = forLastCopies; request.AlsoKeptBy != 0 || !processPools()[pool].TryTake(request.Owner(), size) {
+			return cmp.Or[error](stop.Err(), errNoRoomForCopy) // or two that stop would wait for each other
+		}
+	}
+	kept := &keptRequest{request: dispatch.Kept(request.CloneVT()), placedOn: request.PlacedOn, copyBytes: size, copyPool: pool}
+	kept.copyAt.Store(request.AlsoKeptBy)
+	g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, kept.request).keep(kept)
+	return stop.Err() // if it has begun to stop, it may have handed its own over already
 }
 
 // keeper returns an execution that only stands by.

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -39,4 +41,22 @@ func TestARunWhoseSecondPlacementIsStuckIsStillWatchedForALoss(t *testing.T) {
 			t.Error("an orphan would have been killed before the gateway asked")
 		}
 	})
+}
+
+func TestNoGatewayWaitsForRoomAtOneThatIsStopping(t *testing.T) {
+	request := &pb.Execute{Spec: &api.RunSpec{Id: "run", Tenant: "full"}, Digest: 7}
+	for _, pool := range []use{forCopies, forLastCopies} {
+		all := cgroup.MemoryLimit()
+		processPools()[pool].Force(request.Owner(), all)
+		defer processPools()[pool].Give(request.Owner(), all)
+	}
+	var g gateway
+	stop, sigterm := context.WithCancel(t.Context())
+	if err := g.takeCopy(stop, request); !errors.Is(err, errNoRoomForCopy) {
+		t.Errorf("a full gateway answered %v", err)
+	}
+	sigterm()
+	if err := g.takeCopy(stop, request); !errors.Is(err, context.Canceled) {
+		t.Errorf("a full gateway that is stopping answered %v", err)
+	}
 }

@@ -699,10 +699,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`node remove` killed a command in an open branch](remove-cuts-a-later-command-short.md) | moves | fixed |
 | [A gateway could not be removed though another had its requests](remove-waits-for-copies-that-were-made.md) | memory | fixed |
 | [A paged `cat` lost its transfer](paged-cat-loses-its-transfer.md) | memory | fixed |
-| [A gateway that stops drops requests that no other has room for](stopped-gateway-drops-uncopied-requests.md) | memory | open |
 | [A joined worker with a revoked token knows only its first sequencers](joined-worker-knows-only-old-sequencers.md) | keys | fixed in part |
 | [A gateway that stopped dropped requests that no other had room for](stopped-gateway-drops-uncopied-requests.md) | memory | fixed |
-| [A joined worker with a revoked token knows only its first sequencers](joined-worker-knows-only-old-sequencers.md) | keys | open |
+| [Two full gateways that stopped waited for each other](stopping-gateways-wait-for-each-other.md) | memory | fixed |
 | [A lost shard let a queued id start early](lost-shard-lets-a-queued-id-start.md) | queue | fixed |
 | [An old program's import replaced a later commit](old-import-replaces-the-winner.md) | upgrade | fixed |
 | [A check failed for stopping its own git](check-fails-for-stopping-git.md) | checks | fixed |
