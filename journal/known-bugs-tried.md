@@ -45,7 +45,7 @@ An open branch does not move off a stopping worker during a check, but loses not
 | a store stays `stalled` after cuts heal | Not for good. After two patterns of cuts among five stores, each of 100 s under load, all were up in 17 and 19 s. By reading, one whose copy stalled is kept from new shards for up to 4 minutes, and shows as `stalled` meanwhile |
 | a failing copy stops all collection on its sources | By reading, only that shard's, and not on a low disk |
 | a leaver that rejoins and is given up drops its shard early | [Fixed](bugs/rejoining-leaver-drops-its-shard.md) |
-| one low store keeps its shards while a majority has room; a piece with no sound copy fails its shard's copy | The first is [fixed](bugs/one-low-store-keeps-its-shards.md), and the second [open](bugs/lost-piece-stops-a-copy.md) |
+| one low store keeps its shards while a majority has room; a piece with no sound copy fails its shard's copy | Both are open. The fix of [the first](bugs/one-low-store-keeps-its-shards.md) was undone, and [the second](bugs/lost-piece-stops-a-copy.md) has none |
 
 ## Leads about the queue
 

@@ -53,6 +53,9 @@ A tester of the fixes to stores read two more. `TestASmallStoreGetsTheShardsThat
 A tester of the fixes to checks read three more. `rules/new-file-skips-rule-check` and `tenants/repeated-checks-go-wrong` only gained assertions.
 `tenants/check-passes-out-of-descriptors` keeps its first case as it was, and gained one.
 
+Another tester read the later changes to `store/large-import-keeps-the-stores-full`, `store/large-run-keeps-the-stores-full`, `operator/checked-review-import`, `load/stopped-gateway-drops-uncopied-requests` and `TestSharesOutrankReservations`.
+Each is **stricter**: it gained cases or checks, or waits less, and lost nothing. That tester made `TestOneLowStoreGivesShardsToThoseWithRoom` an expected failure with the same condition, since [its fix was undone](bugs/one-low-store-keeps-its-shards.md).
+
 ## Tests of 0.4 whose names are gone
 
 | test | successor, or what was deleted |

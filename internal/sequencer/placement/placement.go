@@ -110,7 +110,7 @@ type risk struct {
 	draining       int
 	sharedMachines int // replicas on the machine of an earlier one
 	sharedZones    int
-	diskLow        int
+	diskLow        int // counted only if no majority has room
 }
 
 func (r risk) compare(other risk) int {
@@ -124,7 +124,7 @@ func (r risk) repairs(before risk) bool {
 }
 
 func (g group) risk() risk {
-	r := risk{missing: Replicas - len(g)}
+	r, withRoom := risk{missing: Replicas - len(g)}, 0
 	for i, s := range g {
 		switch {
 		case s.Health == Failed:
@@ -133,6 +133,8 @@ func (g group) risk() risk {
 			r.draining++
 		case s.DiskLow:
 			r.diskLow++
+		case s.Health == Healthy:
+			withRoom++
 		}
 		if slices.ContainsFunc(g[:i], func(other *store) bool { return other.machine == s.machine }) {
 			r.sharedMachines++
@@ -140,6 +142,9 @@ func (g group) risk() risk {
 		if slices.ContainsFunc(g[:i], func(other *store) bool { return other.zone == s.zone }) {
 			r.sharedZones++
 		}
+	}
+	if withRoom > len(g)/2 {
+		r.diskLow = 0
 	}
 	return r
 }
