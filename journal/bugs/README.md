@@ -819,10 +819,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A rotation stopped a lone worker](rotation-stops-a-lone-worker.md) | operator | fixed |
 | [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | fixed |
 | [A restored snapshot lands an ignored file](restored-snapshot-differs.md) | operator | fixed |
-| [A restored snapshot cannot be applied (open)](restored-snapshot-cannot-be-applied.md) | operator | open |
 | [A new or deleted file skips its rule's check](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
 | [A restored snapshot cannot be applied](restored-snapshot-cannot-be-applied.md) | operator | fixed |
-| [A new or deleted file skips its rule's check (open)](new-file-skips-rule-check.md) | rules | open |
 | [JSON with a byte order mark and a bare CR stopped merging](marked-json-with-cr-is-refused.md) | rules | fixed |
 | [A dashboard test expected cancelled runs to end in order](dashboard-test-expects-an-order.md) | other | fixed |
 | [A changelog's new subsection left its release](changelog-section-leaves-its-release.md) | merges | fixed |
