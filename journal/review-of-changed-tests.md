@@ -56,6 +56,14 @@ A tester of the fixes to checks read three more. `rules/new-file-skips-rule-chec
 Another tester read the later changes to `store/large-import-keeps-the-stores-full`, `store/large-run-keeps-the-stores-full`, `operator/checked-review-import`, `load/stopped-gateway-drops-uncopied-requests` and `TestSharesOutrankReservations`.
 Each is **stricter**: it gained cases or checks, or waits less, and lost nothing. That tester made `TestOneLowStoreGivesShardsToThoseWithRoom` an expected failure with the same condition, since [its fix was undone](bugs/one-low-store-keeps-its-shards.md).
 
+A tester of the operator's tools read three more.
+
+| test | verdict |
+| --- | --- |
+| `TestDashboardTellsTheTruthOfRunsThatNeverStarted` | **As strict.** It now requires the last line's reason too. It no longer asks that line to be among the newest 100 runs, which nothing promises. The dashboard's checks are the same |
+| `TestCommandsShareOnlyGoEntriesThatHideNoIncludes` | **Stricter on answers** as `TestCommandsShareOnlyGoEntriesWhoseKeysCoverTheirInputs`, which also covers printed output and another image. What it no longer asks to be shared, it forbids. The case of C with trimmed paths is gone, since no C is shared |
+| `TestOnlyARunWithReserveMayBeKilledForStoppingAFewCommits` | **Stricter** as `TestNoRunMayBeKilledForStoppingAFewCommits`. It has the same two records, and the audit must now reject both |
+
 ## Tests of 0.4 whose names are gone
 
 | test | successor, or what was deleted |

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Two workers with `--slots 1` have more open branches than one can hold. `rotate certificates` stops the first, and some find no room.
-# The rotation must be done or refused in good time. It waits up to 11 minutes, and then kills the worker.
+# The rotation must be done or refused in good time. It waits up to 11 minutes, and then fails.
 # Breaks: docs/operations.md, "All of these work while commits flow".
 # CONTROL=1 gives each worker room for all.
 . "$(dirname "$0")/../lib.sh"

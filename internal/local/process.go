@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 )
@@ -161,6 +162,31 @@ func (c *Cluster) Health(ctx context.Context, name string) (node.Health, error) 
 
 // Stop lets a node finish its work, and returns when it has exited.
 func (c *Cluster) Stop(name string) error { return c.stop(name, stopGrace) }
+
+// StopUnharmed is Stop, but fails where that would kill the node, and soon after ctx ends. The node then goes on stopping.
+func (c *Cluster) StopUnharmed(ctx context.Context, name string) error {
+	if err := c.Signal(name, syscall.SIGCONT); err != nil {
+		return err
+	}
+	waiting, giveUp := context.WithTimeout(context.Background(), stopGrace)
+	defer giveUp()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(downGrace, giveUp) })()
+	for told := false; c.PID(name) != 0; {
+		if !told { // a second signal would end it at once
+			health, err := c.Health(waiting, name)
+			if told = err == nil; told && !health.Stopping {
+				if err := c.Signal(name, syscall.SIGTERM); err != nil {
+					return err
+				}
+			}
+		}
+		if !sleep.For(waiting, pollInterval) {
+			return fmt.Errorf("%s has not stopped: it first waits for its runs and open branches to end or move, "+
+				"and then needs `branchyard node start %[1]s`", name)
+		}
+	}
+	return nil
+}
 
 // Kill ends a node as a crash would.
 func (c *Cluster) Kill(name string) error { return c.stop(name, 0) }

@@ -6,4 +6,4 @@
 - **Fix.** The fault must fall within the run's last time limit, and a tenant that is refused for its share must have been over it.
 - **Test.** Two cases of `TestPlantedFaultsAreFound`.
 
-Its rule that a holder must have held back 20 commits disagreed with the leader's for runs with `--reserve`. It now follows the manual, and `TestOnlyARunWithReserveMayBeKilledForStoppingAFewCommits` checks both.
+Its rule that a holder must have held back 20 commits disagreed with the leader's for runs with `--reserve`. The rule now holds for every run, and `TestNoRunMayBeKilledForStoppingAFewCommits` checks that.

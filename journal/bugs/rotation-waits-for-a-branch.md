@@ -2,7 +2,7 @@
 
 **Who found it.** It was left over from [an earlier fix](rotation-stops-a-lone-worker.md), and a later fixer showed it.
 
-**How it showed.** With eight open branches on two workers with `--slots 1`, a local `rotate certificates` hung. By reading, it kills the worker after 11 minutes.
+**How it showed.** With eight open branches on two workers with `--slots 1`, a local `rotate certificates` hung. It fails after 11 minutes, and [no longer kills the worker](rotation-kills-a-busy-worker.md).
 
 **Cause.** A worker that gets SIGTERM keeps each branch until another runs it, and cannot go back to serving.
 

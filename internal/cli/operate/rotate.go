@@ -138,11 +138,14 @@ func reissue(c cli.Call, cluster *identity.Cluster) error {
 	stopped := func(member identity.Member) bool { return running.PID(member.Name) == 0 }
 	for _, member := range slices.DeleteFunc(slices.Clone(running.Members), stopped) {
 		if member.Role == identity.Worker { // a branch may have been opened meanwhile
-			if err := checkBranchesCanMove(c, func(worker string) bool { return worker == member.Name }); err != nil {
+			err := checkBranchesCanMove(c, func(worker string) bool { return worker == member.Name })
+			if err == nil {
+				err = running.StopUnharmed(ctx, member.Name)
+			}
+			if err != nil {
 				return fmt.Errorf("the rotation has stopped half way, so run it again: %w", err)
 			}
-		}
-		if err := running.Stop(member.Name); err != nil {
+		} else if err := running.Stop(member.Name); err != nil {
 			return err
 		}
 		starting, cancel := context.WithTimeout(ctx, startTimeout)
