@@ -834,7 +834,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A pathspec that matched nothing was no read](pathspec-that-misses-is-no-read.md) | git | fixed |
 | [A new file hid the tracked ones from a wildcard](wildcard-restore-misses-tracked-files.md) | git | fixed |
 | [A repeated check took two messages, and others were not repeated](repeated-check-takes-two-messages.md) | checks | fixed |
-| [An import dropped a line that an agent had added too](import-swallows-an-equal-addition.md) | imports | fixed in part |
+| [An import dropped a line that an agent had added too (open)](import-swallows-an-equal-addition.md) | imports | open |
 | [A file that git's own lists ignore lands unseen (open)](excluded-file-lands-unseen.md) | git | open |
 | [A lock on an image's file is felt by another tenant (open)](lock-on-an-image-stops-another-tenant.md) | sandbox | open |
 | [A stale snapshot could not land after a change of policy](snapshot-cannot-land-after-a-policy-change.md) | repairs | fixed |

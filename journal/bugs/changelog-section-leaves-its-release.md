@@ -8,6 +8,6 @@
 
 **Fix.** A release has such titles in its own key, so to add one replaces it, and conflicts with any other change to it. That alone would make any two new releases conflict under the title "Release notes", so a file's own title is left out.
 
-**Cost.** A tester of the fix compared 1,152 merges in 32 shapes of changelog. Two new releases now conflict under a title such as "Release notes for Foo", or under a "Release notes" that follows a badge, a label or front matter. New items still merge there.
+**Cost.** A tester of the fix compared 1,152 merges in 32 shapes of changelog. Two new releases conflicted under a title such as "Release notes for Foo", or under a "Release notes" that follows a badge, so those count as a file's title too. They still conflict under any other title that looks like a release.
 
 **Test.** `faults/rules/changelog-section-leaves-its-release.sh`.

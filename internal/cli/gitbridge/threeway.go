@@ -43,9 +43,6 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 	if ours == disputed || theirs == disputed {
 		return disputed, nil
 	}
-	if twice, err := i.addTwice(path, base, ours, theirs); twice || err != nil {
-		return disputed, err
-	}
 	if merged, ok := pick(base, ours, theirs); ok {
 		return merged, nil
 	}
@@ -73,6 +70,10 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 	if err := errors.Join(baseErr, oursErr, theirsErr); err != nil {
 		return disputed, err
 	}
+	// These rules keep equal additions twice. But git copies commits, in a rebase, a squash or a cherry-pick, so the two may be one.
+	if (rule.Kind == merge.Append || rule.Kind == merge.Changelog) && addOneLine(old, first, second) {
+		return disputed, nil
+	}
 	// An earlier merge may have put the workspace's lines among the base's.
 	if tail, extends := bytes.CutPrefix(second, old); rule.Kind == merge.Append && extends && hasLinesOf(first, old) {
 		return entry{mode, i.objects.add(slices.Concat(first, tail))}, nil
@@ -82,21 +83,6 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 		return disputed, nil //nolint:nilerr // a conflict is an outcome
 	}
 	return entry{mode, i.objects.add(merged)}, nil
-}
-
-// addTwice reports whether both sides add one line, under a rule that would keep it twice. Git copies commits, in a rebase,
-// a squash or a cherry-pick, so the two may be one. Nothing tells, even if the files are equal.
-func (i *importer) addTwice(path string, base, ours, theirs entry) (bool, error) {
-	if !base.isFile() || !ours.isFile() || !theirs.isFile() || ours.id == base.id || theirs.id == base.id {
-		return false, nil
-	}
-	if kind := i.rule(path).Kind; kind != merge.Append && kind != merge.Changelog {
-		return false, nil
-	}
-	old, baseErr := i.objects.read(base.id)
-	first, oursErr := i.objects.read(ours.id)
-	second, theirsErr := i.objects.read(theirs.id)
-	return addOneLine(old, first, second), errors.Join(baseErr, oursErr, theirsErr)
 }
 
 func (i *importer) rule(path string) merge.Rule {

@@ -48,7 +48,7 @@ var (
 	releaseStart  = lazy.Regexp(`(?i)^\W*((version|release)\s+)?(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
 	fence         = lazy.Regexp("^(```+)[^`]*$|^(~~~+)[^~]*$")
 	releaseTitle  = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
-	fileTitle     = lazy.Regexp(`(?i)^\D*\b(release|version) (notes|history|log)\W*$`)
+	fileTitle     = lazy.Regexp(`(?i)^\D*\b(release|version) (notes|history|log)\b\D*$`)
 	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
 	sentence      = lazy.Regexp(`\pL[.!]\s*$`)
 	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
@@ -194,7 +194,7 @@ func (p *changelogParser) openSection(first, last line, markup, level int) {
 		}
 		for _, above := range p.marked {
 			node.Key += fmt.Sprintf("\nunder %.80s", above.title)
-			if above != p.sections[1] || !fileTitle().MatchString(above.title) {
+			if !fileTitle().MatchString(above.title) {
 				above.enclosed = append(above.enclosed, fmt.Sprintf("%.80s", title))
 			}
 		}
