@@ -64,6 +64,9 @@ A tester of the operator's tools read three more.
 | `TestCommandsShareOnlyGoEntriesThatHideNoIncludes` | **Stricter on answers** as `TestCommandsShareOnlyGoEntriesWhoseKeysCoverTheirInputs`, which also covers printed output and another image. What it no longer asks to be shared, it forbids. The case of C with trimmed paths is gone, since no C is shared |
 | `TestOnlyARunWithReserveMayBeKilledForStoppingAFewCommits` | **Stricter** as `TestNoRunMayBeKilledForStoppingAFewCommits`. It has the same two records, and the audit must now reject both |
 
+A tester of the fixes to times read three more. `TestAnEarlierCheckPassesOnWhatALaterOneLeaves` and `TestGitSearchesOnlyWhatItTracks` only gained cases.
+`git/merge-is-taken-for-an-undo` lost `unclear`, an expected failure of the kind that `patch` still shows, and gained `unnamed`, which must pass.
+
 ## Tests of 0.4 whose names are gone
 
 | test | successor, or what was deleted |

@@ -715,6 +715,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
 | [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | partly fixed |
 | [A folder was older than what it outdated](folder-is-older-than-what-it-outdates.md) | times | partly fixed |
+| [Python missed a module that was moved into a folder](python-misses-a-module-moved-into-a-folder.md) | times | fixed |
+| [A built folder looked new in a snapshot](built-folder-looks-new-in-a-snapshot.md) | times | fixed |
 | [The repair of an apply showed a source older than its output](apply-repair-shows-source-older-than-output.md) | times | partly fixed |
 | [A dropped output is newer than the agent's edit (open)](dropped-output-is-newer-than-the-agents-edit.md) | times | open |
 | [A hard link made its source newer](hard-link-makes-its-source-newer.md) | times | fixed |

@@ -9,5 +9,6 @@
 **Fix.** The stale files that the changes leave alone now come after them, in the order of their commits.
 
 **What is left.** A file whose change was left out stays older, since it [may be an output](dropped-output-is-newer-than-the-agents-edit.md).
+The repair must write that file again, so this shows only if it builds first.
 
-**Test.** `faults/mount/apply-repair-shows-source-older-than-output.sh`.
+**Test.** `faults/mount/apply-repair-shows-source-older-than-output.sh`. What is left has `faults/mount/apply-repair-shows-a-left-out-source-as-old.sh`, which is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** A folder's time was the clock's, or the start of the attempt, and had no place in the branch's [order of files](../order-of-files.md).
 
-**Fix.** A change to its names, a `touch`, and a refresh or repair that finds other names there all put a folder after every file so far. So does loading a branch that had changed its names, which can cost a needless build.
+**Fix.** A change to its names, a `touch`, and a refresh or repair that finds other names there all put a folder after every file so far. A saved branch [keeps that place](built-folder-looks-new-in-a-snapshot.md).
 A removal now counts as the branch's first write, so the [shared second](quick-rewrites-share-a-second.md) can follow one too.
 
 **What is left.** A folder that an earlier commit changed has the attempt's start, which is before an output that is ahead of the clock.

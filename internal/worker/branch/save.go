@@ -168,7 +168,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 	if readsOnly {
 		return saved, nil
 	}
-	saved.Changed, saved.Dir, saved.MergedAt = e.changed, e.dir, e.mergedAt
+	saved.Changed, saved.Dir, saved.DirNs, saved.MergedAt = e.changed, e.dir, e.mtimeNs, e.mergedAt
 	saved.Replaced, saved.Tracked, saved.TrackedUntilTold = e.replaced, e.tracked, e.untilTold
 	saved.Follows, saved.Vacated, saved.Indexed, saved.Taken = e.follows, e.vacated, e.indexed, e.taken
 	if parent := b.paths[keys.Parent(e.path)]; parent != nil {

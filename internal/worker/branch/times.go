@@ -61,8 +61,9 @@ func (b *Branch) beginWrites() {
 }
 
 // stampDir makes a directory newer than every file so far, since one may have been built from its names.
+// It keeps pace with the clock, since programs that cache listings, such as Python, do not see a nanosecond.
 func (b *Branch) stampDir(e *entry) {
-	e.mtimeNs = max(b.world.Now().UnixNano(), b.times.Latest()+1, e.mtimeNs+1)
+	e.mtimeNs = max(b.times.Clock(b.world.Now().UnixNano()), b.times.Latest()+1, e.mtimeNs+1)
 }
 
 // settleLastWrite moves the last write past the file that it replaces. That depends on its size, so it is put off until

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -39,11 +38,12 @@ func (s *ScratchTimes) InPlace() *ScratchTimes {
 // Loaded returns what a saved time has become.
 func (s *ScratchTimes) Loaded(ns int64) int64 { return cmp.Or(s.loaded[ns], ns) }
 
-// A savedTime is the time that something had in a saved branch: an arrival, the committed file at an entry, or a file
-// of the branch's own or in its scratch folders. That has two if it has a date.
+// A savedTime is the time that something had in a saved branch: an arrival, a directory, the committed file at an
+// entry, or a file of the branch's own or in its scratch folders. That has two if it has a date.
 type savedTime struct {
 	ns      int64
 	arrival *pb.SavedArrival
+	dir     *entry
 	entry   *entry
 	file    *file
 	isDate  bool
@@ -83,6 +83,14 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 		case t.arrival != nil:
 			b.arrive(t.arrival.Seen, t.arrival.Head, t.arrival.Whole)
 			ownFrom, is = t.arrival.LastNs+1, b.times.arrivals[len(b.times.arrivals)-1].First
+		case t.dir != nil:
+			if isOwn { // or else the attempt's start serves
+				t.dir.mtimeNs = b.nextTime()
+			}
+			if isOwn && movesScratch {
+				scratch.loaded[t.ns] = t.dir.mtimeNs
+			}
+			continue
 		case t.entry != nil && isOwn:
 			is = b.nextTime()
 			t.entry.shownNs = is
@@ -113,15 +121,9 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 			t.file.writtenNs = is
 		}
 	}
-	for _, e := range b.entries { // directories' times are not saved, so one whose names have changed comes last
-		if e.changed && !e.dir && (e.file == nil || !e.wasFile()) {
-			b.beginWrites()
-			b.stampDir(b.entryAt(keys.Parent(e.path)))
-		}
-	}
 }
 
-// savedTimes lists those of arrivals, entries and files, in that order. The branch's own begin at ownFrom.
+// savedTimes lists those of arrivals, directories and entries, and files, in that order. The branch's own begin at ownFrom.
 func (b *Branch) savedTimes(saved *pb.SavedBranch) (all []savedTime, ownFrom int64) {
 	// Release 0.4 saved only the order of revisions, and whether a time had been shown.
 	const unknown = math.MaxInt64 / 2
@@ -131,6 +133,9 @@ func (b *Branch) savedTimes(saved *pb.SavedBranch) (all []savedTime, ownFrom int
 	var files []savedTime
 	for _, s := range saved.Entries {
 		e := b.paths[s.Path]
+		if s.DirNs != 0 {
+			all = append(all, savedTime{ns: s.DirNs, dir: e})
+		}
 		if s.Updated && len(saved.Arrivals) == 0 {
 			all = append(all, savedTime{ns: math.MaxInt64, entry: e})
 		} else if s.TimeShown {

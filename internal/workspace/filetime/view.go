@@ -140,6 +140,9 @@ func (v *View) OwnTimes() int64 { return v.firstWrite }
 // Latest returns the latest time so far.
 func (v *View) Latest() int64 { return v.latest }
 
+// Clock returns what the clock of the branch's writes shows now. No later write is before it.
+func (v *View) Clock(now int64) int64 { return now + v.lead }
+
 // Replace returns the time of the branch's latest write, once it is known to put content of some size in old's place.
 func (v *View) Replace(now, writtenNs int64, old *pb.Entry, size uint64) int64 {
 	ns := Replacing(writtenNs, old, size)

@@ -672,8 +672,10 @@ type SavedEntry struct {
 	Indexed   bool  `protobuf:"varint,43,opt,name=indexed,proto3" json:"indexed,omitempty"`
 	// It is tracked only until a program hears of a newer .gitignore.
 	TrackedUntilTold bool `protobuf:"varint,70,opt,name=tracked_until_told,json=trackedUntilTold,proto3" json:"tracked_until_told,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time of a directory that the branch has touched, or whose names have changed.
+	DirNs         int64 `protobuf:"varint,80,opt,name=dir_ns,json=dirNs,proto3" json:"dir_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedEntry) Reset() {
@@ -886,6 +888,13 @@ func (x *SavedEntry) GetTrackedUntilTold() bool {
 		return x.TrackedUntilTold
 	}
 	return false
+}
+
+func (x *SavedEntry) GetDirNs() int64 {
+	if x != nil {
+		return x.DirNs
+	}
+	return 0
 }
 
 type SavedFile struct {
@@ -1718,7 +1727,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
 	"\bfirst_ns\x18\x03 \x01(\x03R\afirstNs\x12\x17\n" +
 	"\alast_ns\x18\x04 \x01(\x03R\x06lastNs\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\x98\x06\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xaf\x06\n" +
 	"\n" +
 	"SavedEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
@@ -1750,7 +1759,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\afollows\x18* \x01(\bR\afollows\x12\x14\n" +
 	"\x05taken\x181 \x01(\bR\x05taken\x12\x18\n" +
 	"\aindexed\x18+ \x01(\bR\aindexed\x12,\n" +
-	"\x12tracked_until_told\x18F \x01(\bR\x10trackedUntilTold\"\xd5\x01\n" +
+	"\x12tracked_until_told\x18F \x01(\bR\x10trackedUntilTold\x12\x15\n" +
+	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\"\xd5\x01\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x10\n" +

@@ -357,6 +357,7 @@ func (m *SavedEntry) CloneVT() *SavedEntry {
 	r.Taken = m.Taken
 	r.Indexed = m.Indexed
 	r.TrackedUntilTold = m.TrackedUntilTold
+	r.DirNs = m.DirNs
 	if rhs := m.Listing; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1233,6 +1234,9 @@ func (this *SavedEntry) EqualVT(that *SavedEntry) bool {
 		return false
 	}
 	if this.TrackedUntilTold != that.TrackedUntilTold {
+		return false
+	}
+	if this.DirNs != that.DirNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2368,6 +2372,13 @@ func (m *SavedEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DirNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.TrackedUntilTold {
 		i--
@@ -3719,6 +3730,9 @@ func (m *SavedEntry) SizeVT() (n int) {
 	}
 	if m.TrackedUntilTold {
 		n += 3
+	}
+	if m.DirNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6721,6 +6735,25 @@ func (m *SavedEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TrackedUntilTold = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirNs", wireType)
+			}
+			m.DirNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11241,6 +11274,25 @@ func (m *SavedEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TrackedUntilTold = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirNs", wireType)
+			}
+			m.DirNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
