@@ -9,12 +9,18 @@
 #   and named ones. But checkout of a pathspec lstats every matching index entry, clean or not, and makes each that is missing. It creates the file,
 #   and is then refused the blob (reads.go, dependOn). The repository had not moved, so undone.go does not judge the write either.
 # CONTROL=1 has the rival edit the file, and not delete it.
-# Other cases: stash
+# CASE=bare leaves out the dashes, and CASE=listed gives the pathspec as input.
+# Other cases: stash bare listed
 . "$(dirname "$0")/../lib.sh"
 up
 land 'mkdir src; echo one > src/mine; echo two > src/obsolete'
 rival='rm src/obsolete'; [ -z "${CONTROL:-}" ] || rival='echo more >> src/obsolete'
-discard='git checkout -- .'; [ "${CASE:-}" != stash ] || discard='git add src/mine; git stash --keep-index'
+case ${CASE:-} in
+stash) discard='git add src/mine; git stash --keep-index' ;;
+bare) discard='git checkout .' ;;
+listed) discard='echo . | git restore --pathspec-from-file=-' ;;
+*) discard='git checkout -- .' ;;
+esac
 must by branch open --id mine
 must by branch exec mine -- git status </dev/null
 land "$rival; branchyard message send go now"

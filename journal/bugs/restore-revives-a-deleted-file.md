@@ -10,4 +10,7 @@
 For a deletion that comes while git runs, the mount refuses `checkout` and `restore` any write of a file that is newer than the repository.
 That refusal alone stopped the loss, but git still died and left its lock. It still does in that race, which has no test.
 
+A tester of this fix, a model that wrote none of it, found that `git checkout .` and `--pathspec-from-file` still died so. The deletion was looked for only if the command's words were surely paths. Now it is for any word, and a file of pathspecs counts as the root.
+Under an alias or `rebase --exec` the repository cannot move either, so the command fails with that message.
+
 **Test.** `faults/run git/restore-revives-a-deleted-file`.

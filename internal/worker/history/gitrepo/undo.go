@@ -86,9 +86,6 @@ func (c *call) checkCommittedFolders(t *trunk) error {
 // deletedFromCone returns the files of the index that the command's pathspecs may match, and that other runs have deleted
 // since the repository last moved. Git restores any such file that it finds missing.
 func (c *call) deletedFromCone(way *widening) ([]string, error) {
-	if !c.OnlyPaths {
-		return nil, nil
-	}
 	deleted := c.newWidening(way.trunk, cone{})
 	for dir := range way.cone {
 		if !slices.ContainsFunc(c.Paths, func(path string) bool { return access.Within(dir, path) }) {

@@ -105,7 +105,11 @@ func traitsOf(name string, args []string) traits {
 			t.reach, t.showsIDs = pathspecs, !hasOption(args, "--name-only", "--name-status")
 		}
 	case "revert", "cherry-pick", "commit":
-		t.parents = true
+		t.parents, t.describes = true, name == "commit"
+	case "switch", "merge", "pull", "rebase": // which take no paths
+		t.describes = false
+	case "checkout":
+		t.describes = !hasOption(args, "-b", "-B")
 	case "update-ref", "symbolic-ref":
 		t.revisions = len(operands(args)) > 1
 	case "rm", "add", "update-index":

@@ -50,6 +50,22 @@ func operands(args []string) []string {
 	return append(slices.DeleteFunc(slices.Clone(before), isOption), after...)
 }
 
+var messageOption = lazy.Regexp(`^(-[anqsv]*m|--message)$`)
+
+// possiblePaths returns the operands, apart from a commit's messages. Pathspecs that come from a file may match any.
+func (c *command) possiblePaths() []string {
+	args := slices.Clone(c.args)
+	for i := 0; c.name == "commit" && i+1 < len(args) && args[i] != "--"; i++ {
+		if messageOption().MatchString(args[i]) {
+			args = slices.Delete(args, i+1, i+2)
+		}
+	}
+	if (c.name == "checkout" || c.name == "restore") && hasOption(args, "--pathspec-from-file") {
+		return append(operands(args), ":/")
+	}
+	return operands(args)
+}
+
 // request describes the command to the worker, apart from its revisions.
 func (c *command) request() *gitcall.Request {
 	request := &gitcall.Request{
@@ -66,7 +82,7 @@ func (c *command) request() *gitcall.Request {
 	}
 	request.Reverts = c.name == "revert"
 	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
-	for _, word := range operands(c.args) {
+	for _, word := range c.possiblePaths() {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
 		if c.location == otherWorkTree && request.OnlyPaths {
 			request.Paths = append(request.Paths, c.pathsInOwnTree(word)...)
