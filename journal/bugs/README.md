@@ -816,6 +816,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Copied files hide a shard's size](copied-files-hide-a-shards-size.md) | store | fixed |
 | [A store that rejoined a shard could delete it too early](rejoining-leaver-drops-its-shard.md) | store | fixed |
 | [One low store keeps its shards](one-low-store-keeps-its-shards.md) | store | open |
+| [A store with no shards can stay full](store-with-no-shards-stays-full.md) | store | open |
 | [One lost piece stops its shard's copy](lost-piece-stops-a-copy.md) | store | open |
 | [A folder's import can lose for ever](folder-import-starves.md) | load | open |
 | [An open branch's next command got a withdrawn secret](next-command-gets-a-withdrawn-secret.md) | tenants | fixed |
