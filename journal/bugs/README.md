@@ -801,6 +801,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`entry` missed pins in a file with CR endings](entry-misses-pins-with-cr-endings.md) | rules | fixed |
 | [`merge-file --json` garbled Latin-1](merge-file-json-garbles-latin1.md) | clients | fixed |
 | [A restarted `--auto-apply` lost the agent's output](restarted-auto-apply-loses-the-agents-output.md) | runs | fixed |
+| [A rotation overlooked a worker](rotation-overlooks-a-worker.md) | operator | fixed |
 | [A rotation killed a busy worker](rotation-kills-a-busy-worker.md) | operator | fixed |
 | [A rotation waits for a branch that has no room (open)](rotation-waits-for-a-branch.md) | operator | open |
 | [A rehearsal under the same name stood for the real run](rehearsal-under-the-same-name-stands.md) | queue | fixed |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -177,24 +178,44 @@ func checkCanRestart(c cli.Call, cluster *identity.Cluster) error {
 
 // checkBranchesCanMove refuses to stop the only worker under an open branch. It would take no runs until the branch ended.
 func checkBranchesCanMove(c cli.Call, restarts func(worker string) bool) error {
-	status, err := c.Cluster.Status(c.Context())
-	if err != nil {
-		return err
-	}
 	runs, err := c.Cluster.Runs(c.Context(), &api.ListRunsRequest{LiveOnly: true, Limit: math.MaxInt32})
 	if err != nil {
 		return err
 	}
+	checked := map[string]bool{}
 	for _, run := range runs.Live {
-		takesIt := func(node *api.NodeStatus) bool {
-			return node.Role == identity.Worker && node.State == "up" && node.Name != run.Worker
+		if run.Summary != summary.OpenBranch || checked[run.Worker] || !restarts(run.Worker) {
+			continue
 		}
-		if run.Summary == summary.OpenBranch && restarts(run.Worker) && !slices.ContainsFunc(status.Nodes, takesIt) {
+		checked[run.Worker] = true
+		if found, err := hasOtherWorker(c, run.Worker); err != nil {
+			return err
+		} else if !found {
 			return fmt.Errorf("%s must restart, and no other worker can take its open branch %s: commit or close that, or add a worker",
 				run.Worker, run.Id)
 		}
 	}
 	return nil
+}
+
+// hasOtherWorker reports whether another is up. It waits for those that have not been heard since a node restarted.
+func hasOtherWorker(c cli.Call, worker string) (bool, error) {
+	const patience, interval = 10 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(patience); ; time.Sleep(interval) {
+		status, err := c.Cluster.Status(c.Context())
+		if err != nil {
+			return false, err
+		}
+		states := map[string]bool{}
+		for _, node := range status.Nodes {
+			if node.Role == identity.Worker && node.Name != worker {
+				states[node.State] = true
+			}
+		}
+		if states["up"] || !states["unknown"] && !states["starting"] || time.Now().After(deadline) {
+			return states["up"], nil
+		}
+	}
 }
 
 func retireCertificates(c cli.Call, cluster *identity.Cluster) error {
