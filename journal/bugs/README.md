@@ -36,6 +36,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An open writer overwrote a rival's bytes](open-writer-overwrites-a-rivals-bytes.md) | branch | fixed in part |
 | [HEAD kept what a refresh dropped](head-keeps-what-a-refresh-dropped.md) | git | fixed |
 | [A bisection never ends across refreshes (open)](bisect-never-ends-across-refreshes.md) | git | open |
+| [A dry run was run again for ever](dry-run-is-rerun-for-ever.md) | branch | fixed |
 | [A run committed nothing after a restart that nobody heard of](unheard-restart-commits-nothing.md) | branch | fixed |
 | [`open` with `O_CREAT` failed with `EEXIST`](create-races-a-typed-write.md) | branch | fixed |
 | [An open branch committed empty after a conflict that nobody heard of](unheard-conflict-commits.md) | clients | fixed |

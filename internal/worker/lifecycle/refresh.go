@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
@@ -90,6 +91,10 @@ func (s *session) refreshAfterAbort() ([]agent.Stale, error) {
 	defer s.watch.pause()()
 	stale, err := s.branch.RefreshAfterAbort(judge{s}, s.guard())
 	if errors.Is(err, branch.ErrCannotRepair) {
+		if s.dry() && !s.takeUncountedRerun() {
+			return nil, &ending{outcome: api.Aborted, reason: api.ReasonLimit,
+				detail: "It could not go on after a refresh, because " + err.Error() + ", and may not be run again. Nothing was kept."}
+		}
 		return nil, s.rerun(err.Error())
 	}
 	return stale, err

@@ -20,8 +20,8 @@ const (
 	staleVariableSize = 64 << 10
 	// namedWinners bounds the commits whose run a repair looks up.
 	namedWinners = 64
-	// maxUnheardReruns bounds how often an agent is run again for a message that it never read.
-	maxUnheardReruns = 5
+	// maxUncountedReruns bounds how often an agent is run again with no conflict that counts as an abort.
+	maxUncountedReruns = 5
 )
 
 // rerun gives a repair up. The attempt has been counted already, so the agent's rerun is that same attempt.
@@ -31,6 +31,12 @@ func (s *session) rerun(why string) error {
 	}
 	fmt.Fprintf(s.Output.stream(true), "branchyard: running the agent again from the start, because %s\n", why)
 	return s.again()
+}
+
+// takeUncountedRerun reports whether the agent may be run again, though no abort has been counted for that.
+func (s *session) takeUncountedRerun() bool {
+	s.uncountedReruns++
+	return s.uncountedReruns <= maxUncountedReruns && (s.fewerAttempts() == 0 || !s.lastAttempt())
 }
 
 // again ends the session, and has the next begin in the same attempt.
@@ -54,7 +60,7 @@ func (s *session) sealWork() error {
 		}
 		s.setAside()
 		if s.unheard.Load() && s.attempt.Load().Attempt == s.began { // no conflict has counted this rerun
-			if s.unheardReruns++; s.unheardReruns > maxUnheardReruns || s.fewerAttempts() != 0 && s.lastAttempt() {
+			if !s.takeUncountedRerun() {
 				return &ending{outcome: api.Aborted, reason: api.ReasonLimit,
 					detail: "It left a message unread and received a later one, and may not be run again. Nothing was committed."}
 			}

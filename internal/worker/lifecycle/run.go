@@ -93,8 +93,8 @@ type Run struct {
 	metRuleCheck atomic.Bool
 	// mended says that the agent itself has refreshed or repaired since its branch began.
 	mended atomic.Bool
-	// unheardReruns counts the times that the agent has left a message unread that could not be put back.
-	unheardReruns int
+	// uncountedReruns counts the times that the agent was run again with no abort: for an unread message, or in a dry run.
+	uncountedReruns int
 	// explored is set once the agent of a run that applies its own changes is done.
 	explored atomic.Pointer[explored]
 }
