@@ -9,3 +9,6 @@
 
 **Still open.** A descriptor that has only gone to an offset looks like a reader's, so the case `unwritten` is expected to fail. By our reading so does one whose file another descriptor has since appended to.
 Cutting off every descriptor would stop `tail -f` and all appenders. Reading each descriptor's flags in `/proc` during the pause could tell them apart, and was not tried.
+
+A tester of this fix showed the same gap with SQLite in WAL mode, which writes only its log until it closes. A rival's row is lost, as it was before the fix: [open-database-loses-a-rivals-row.sh](../../faults/mount/open-database-loses-a-rivals-row.sh).
+With a rollback journal the fix saves that row. In an open branch, a program that has also mapped such a database now dies of `SIGBUS`.
