@@ -83,3 +83,13 @@ A tester of the fixes to times read three more. `TestAnEarlierCheckPassesOnWhatA
 | `TestOnlyACleanCheckIsAnsweredAheadOfTheLog` | `TestNothingIsAnsweredAheadOfTheLog` |
 | `TestNoSnapshotIsTakenBesideAnOlderWorker`, `TestNoOlderWorkerRestartsARunThatTookASnapshot` | Running beside workers older than 0.4. `TestNothingRunsBesideANodeThatIsTooOld` |
 | `TestKnownAHungHolderStopsAnotherTenant` | It is fixed. `TestAHungHolderYieldsThoughNothingElseLands` |
+
+## The last fixes to git
+
+A tester of those fixes, a model that wrote none of them, judged these.
+
+| Test | Verdict |
+|---|---|
+| `TestAFilesHistoryReachesPastTheNewestVersions` | Stricter. It asserts what its expected failure asked, that two files' old commits are in order, and more |
+| `TestATreeThatAnotherProgramOpensIsARead` | Its old assertions stand. `du -a .git` is back only as an expected failure, so the product is still worse there than release 0.4 |
+| `TestWhatGitShowsWithoutNamingItIsARead` | Stricter: one more read is required, and `git fetch` must make none |

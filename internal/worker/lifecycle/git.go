@@ -60,6 +60,9 @@ func (s *session) saveBranch(to *pb.SavedRun, keep []string, withGit bool, affor
 		to.Branch, err = s.branch.Save(keep, func(size int64) error { return afford(size + int64(repository.SizeVT())) })
 		return err
 	}
+	if withGit {
+		to.Undone, _ = s.undoneEarlier.Load().([]string)
+	}
 	if s.repository == nil || !withGit {
 		return save(nil)
 	}
@@ -79,11 +82,16 @@ func (s *session) screenRepository(saved *pb.SavedRun) {
 	isLost := func(prefix string) bool { return !rules.CanRead(strings.Trim(prefix, "/")) }
 	if slices.ContainsFunc(saved.Repository.GetReadable(), isLost) {
 		s.notice("git's commits, index and stash were dropped, because the tenant may now read less")
-		saved.Repository = nil
-	}
-	if saved.Repository == nil {
+		dropRepository(saved)
+	} else if saved.Repository == nil {
 		branch.DropGitDir(saved.Branch)
 	}
+}
+
+// dropRepository keeps only what git has undone, since the files still are so.
+func dropRepository(saved *pb.SavedRun) {
+	saved.Undone, saved.Repository = slices.Concat(saved.Undone, saved.Repository.Undone), nil
+	branch.DropGitDir(saved.Branch)
 }
 
 // Git answers a call of the sandbox's git.
@@ -106,12 +114,24 @@ func (s *session) takeGitMessage() {
 	}
 }
 
-// checkGitUndo returns the ending of a run in which git has taken back other runs' commits, unasked.
-func (s *session) checkGitUndo() error {
+// undoneByGit returns the files in which git has taken back other runs' commits, unasked. Without the repository that
+// did it, nothing can tell that such a file has been mended, so it counts for as long as it is changed.
+func (s *session) undoneByGit() ([]string, error) {
 	if s.repository == nil {
-		return nil
+		return nil, nil
 	}
 	undone, err := s.repository.Undone()
+	earlier, _ := s.undoneEarlier.Load().([]string)
+	if len(earlier) == 0 || err != nil {
+		return undone, err
+	}
+	changed, err := s.branch.ChangedFiles()
+	return append(undone, slices.DeleteFunc(changed, func(path string) bool { return !slices.Contains(earlier, path) })...), err
+}
+
+// checkGitUndo returns the ending of a run that has such files.
+func (s *session) checkGitUndo() error {
+	undone, err := s.undoneByGit()
 	if len(undone) == 0 || err != nil {
 		return err
 	}

@@ -156,6 +156,9 @@ func (s *session) saveForMove(besides int64) (saved *pb.SavedRun, release func()
 		}
 		loan := loan{share: s.moveMemory(), besides: besides}
 		saved, err = s.save(nil, keep, !slices.Contains(lost, branch.GitDir), &loan)
+		if err == nil && slices.Contains(lost, branch.GitDir) {
+			saved.Undone, err = s.undoneByGit()
+		}
 		if err == nil {
 			return saved, loan.repay, lost, nil
 		}

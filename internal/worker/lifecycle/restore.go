@@ -77,6 +77,7 @@ func (r *Run) nextSnapshot() string { return cmp.Or(r.origin.once, r.spec.FromSn
 // restart gives an agent that is still running the branch that a new session would begin with.
 func (s *session) restart() error {
 	s.start = start{restarted: true, scratch: s.start.scratch}
+	s.undoneEarlier.Store([]string{})
 	if s.nextSnapshot() == "" {
 		s.branch.Restart(s.attempt.Load().head, s.guard())
 	}
@@ -272,6 +273,7 @@ func (s *session) resumeAfterLoss(saved *pb.SavedRun, fetching error) error {
 func (s *session) adopt(saved *pb.SavedRun) (err error) {
 	s.origin.repairs, s.refreshed = saved.Repairs, saved.Refreshes
 	s.start.repository = saved.Repository
+	s.undoneEarlier.Store(saved.Undone)
 	s.inheritedSpec.Store(inheritSandbox(s.spec, saved.Sandbox))
 	s.ownMessage.Store(saved.Message)
 	s.author.Store(saved.Author)

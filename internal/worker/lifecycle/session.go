@@ -33,6 +33,8 @@ type session struct {
 	branch *branch.Branch
 	// repository is set once the branch has been mounted.
 	repository *gitrepo.Repository
+	// undoneEarlier is pb.SavedRun.Undone, a []string.
+	undoneEarlier atomic.Value
 	// checked is the agent's branch, if this is the session of a check.
 	checked *branch.Branch
 	watch   watch

@@ -159,8 +159,7 @@ func (s *session) dropGitWithSecret(saved *pb.SavedRun) {
 	}
 	if message, _ := s.ownMessage.Load().(string); hasSecret(message) || slices.ContainsFunc(saved.Branch.Entries, inGitDir) {
 		fmt.Fprintln(s.Output.stream(true), "branchyard: the snapshot has the files but not git's commits, index and stash, because those hold a secret")
-		saved.Repository = nil
-		branch.DropGitDir(saved.Branch)
+		dropRepository(saved)
 	}
 }
 

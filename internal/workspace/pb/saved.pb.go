@@ -50,7 +50,9 @@ type SavedRun struct {
 	// Only the run's image, limits and environment.
 	Sandbox *api.RunSpec `protobuf:"bytes,142,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	// The branch has taken a message, or started again, and its agent does not know. It must not commit.
-	Unheard       bool `protobuf:"varint,160,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard bool `protobuf:"varint,160,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// SavedRepository.undone, of repositories that were dropped.
+	Undone        []string `protobuf:"bytes,161,rep,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *SavedRun) GetUnheard() bool {
 		return x.Unheard
 	}
 	return false
+}
+
+func (x *SavedRun) GetUndone() []string {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
 }
 
 // SavedRepository is what the files under .git refer to. The fields are those of package gitrepo.
@@ -1646,7 +1655,7 @@ var File_branchyard_cluster_saved_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xed\x04\n" +
+	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x86\x05\n" +
 	"\bSavedRun\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x128\n" +
 	"\x06branch\x18\x82\x01 \x01(\v2\x1f.branchyard.cluster.SavedBranchR\x06branch\x12\x19\n" +
@@ -1665,7 +1674,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"repository\x18\x8d\x01 \x01(\v2#.branchyard.cluster.SavedRepositoryR\n" +
 	"repository\x121\n" +
 	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\x12\x19\n" +
-	"\aunheard\x18\xa0\x01 \x01(\bR\aunheard\"\xfd\x04\n" +
+	"\aunheard\x18\xa0\x01 \x01(\bR\aunheard\x12\x17\n" +
+	"\x06undone\x18\xa1\x01 \x03(\tR\x06undone\"\xfd\x04\n" +
 	"\x0fSavedRepository\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +
