@@ -93,3 +93,6 @@ A tester of those fixes, a model that wrote none of them, judged these.
 | `TestAFilesHistoryReachesPastTheNewestVersions` | Stricter. It asserts what its expected failure asked, that two files' old commits are in order, and more |
 | `TestATreeThatAnotherProgramOpensIsARead` | Its old assertions stand. `du -a .git` is back only as an expected failure, so the product is still worse there than release 0.4 |
 | `TestWhatGitShowsWithoutNamingItIsARead` | Stricter: one more read is required, and `git fetch` must make none |
+
+A developer who changed neither read two more. `operator/restored-snapshot-differs` now reads `.gitignore` first, so that its trigger is certain, and keeps its assertions.
+`TestKnownOneLowStoreKeepsItsShards` has the condition of the test that it was.
