@@ -46,3 +46,19 @@ The host was quiet this time. The commit path's figures were not captured, and t
 | gateways | 1.36; 1.08; 1.03 | 1.22; 1.19; 1.22 |
 
 **Workers take 61% more CPU for a commit, and sequencers 20% more,** by the medians. The workers' figure has been about 21 ms in all three trials, and only 0.4's has varied, so the earlier ones probably hid this cost. It has not been traced.
+
+## All of the fixes
+
+The same trial, with `--seed 48211` for `tidewater`. Only the second pair had a quiet host: it kept the machine waiting for 7 and 33 s of CPU, and for 100 to 200 s in the other four runs.
+
+| | fd003297 | 08c7d27a |
+| --- | --- | --- |
+| commit path, commits/s | 10,679; 18,386; 14,526 | 10,082; 17,438; 11,421 |
+| tidewater, commit p99 in ms | 22.6; 21.7; 22.8 | 22.2; 21.9; 23.5 |
+| its added wait p50, ms | 38.5; 36.5; 44.2 | 72.8; 43.0; 74.9 |
+| its CPU for a commit, ms: workers | 15.9; 14.3; 18.0 | 27.5; 23.0; 27.9 |
+| sequencers | 3.82; 3.38; 4.29 | 4.93; 4.17; 5.24 |
+| stores | 4.03; 3.85; 4.98 | 4.47; 4.38; 5.06 |
+| gateways | 1.28; 1.18; 1.35 | 1.73; 1.32; 1.62 |
+
+**By the medians, workers take 73% more CPU for a commit, sequencers 29% more, and the commit path lands 21% fewer.** In the quiet pair those are 61%, 23% and 5%.
