@@ -96,3 +96,5 @@ A tester of those fixes, a model that wrote none of them, judged these.
 
 A developer who changed neither read two more. `operator/restored-snapshot-differs` now reads `.gitignore` first, so that its trigger is certain, and keeps its assertions.
 `TestKnownOneLowStoreKeepsItsShards` has the condition of the test that it was.
+
+`store/retain-fills-the-disk` failed once though the stores were freeing their space: it stopped waiting at the first low reading, and judged a second, taken while a store copied a segment. It now asks for two low readings in a row, a second apart, within the same 70 s.
