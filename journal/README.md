@@ -53,6 +53,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [a-durable-queue](a-durable-queue.md) | Where do a million runs wait, and who starts them? |
 | [shutting-out-old-releases](shutting-out-old-releases.md) | How is an old program kept from doing harm? |
 | [cost-of-the-fixes-since-0.4](cost-of-the-fixes-since-0.4.md) | What did the later fixes cost, side by side with 0.4? |
+| [checks-of-the-fixes-since-0.4](checks-of-the-fixes-since-0.4.md) | Which promises held in the last checks of those fixes? |
 | [fencing-campaigns](fencing-campaigns.md) | What makes a pause hold, and a late call harmless? |
 | [translating-for-the-last-release](translating-for-the-last-release.md) | How does an old worker read what a new one has kept? |
 | [upgrade-order](upgrade-order.md) | In which order can the roles be upgraded while commits flow? |

@@ -853,3 +853,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A commit of a chmod or a rename makes a stale output current (open)](chmod-alone-makes-a-stale-output-current.md) | times | open |
 | [`git commit .` took in a rival's change](commit-of-a-folder-takes-a-rivals-change.md) | git | fixed |
 | [A file that never lands ran its rule's check](ignored-file-runs-a-rule-check.md) | rules | fixed |
+| [A run from a snapshot landed under the old policy](snapshot-run-lands-under-the-old-policy.md) | repairs | fixed |

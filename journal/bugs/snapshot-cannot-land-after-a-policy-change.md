@@ -8,4 +8,6 @@
 
 **Fix.** Such a branch moves to the head as it starts, and owes its stale reads, as a sixth attempt's does.
 
+**Left.** With the policy changing all the time, 6 of 107 such runs still ended `conflict`, with their changes kept. That was not traced. A change that comes after the run has started is the likely cause.
+
 **Test.** `faults/operator/snapshot-cannot-land-after-a-policy-change.sh`. Its case `deaf`, in which nothing may land, passed before.

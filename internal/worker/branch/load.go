@@ -331,6 +331,7 @@ func (b *Branch) oweStaleReads() error {
 	if r.policyChanged() { // no rule that the branch counted on holds any more
 		r.spared = nil
 		delete(r.changedAt, keys.Policy())
+		b.pinned = b.world.Settings() // it is read again as of this head, and may have changed since the branch was loaded
 		for _, e := range b.entries {
 			if e.reliance == served {
 				e.reliance = strict
