@@ -845,7 +845,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An import dropped a line that an agent had added too (open)](import-swallows-an-equal-addition.md) | imports | open |
 | [A file that git's own lists ignore lands unseen (open)](excluded-file-lands-unseen.md) | git | open |
 | [A lock on an image's file is felt by another tenant (open)](lock-on-an-image-stops-another-tenant.md) | sandbox | open |
-| [A stale snapshot could not land after a change of policy](snapshot-cannot-land-after-a-policy-change.md) | repairs | fixed |
+| [A stale snapshot could not land after a change of policy (open)](snapshot-cannot-land-after-a-policy-change.md) | repairs | open |
 | [A narrowed prefix threw away a run's work](narrowed-prefix-throws-away-the-work.md) | tenants | fixed |
 | [`image add` failed beside a removal](image-add-fails-beside-a-removal.md) | images | fixed |
 | [The tenant `default`'s limits stopped the operator](default-time-limit-kills-the-operators-revert.md) | tenants | fixed |
@@ -854,3 +854,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git commit .` took in a rival's change](commit-of-a-folder-takes-a-rivals-change.md) | git | fixed |
 | [A file that never lands ran its rule's check](ignored-file-runs-a-rule-check.md) | rules | fixed |
 | [A run from a snapshot landed under the old policy](snapshot-run-lands-under-the-old-policy.md) | repairs | fixed |
+| [A snapshot's edit merged under a withdrawn rule](snapshot-edit-merges-under-the-withdrawn-rule.md) | repairs | fixed in part |

@@ -1,4 +1,4 @@
-# A stale snapshot could not land after a change of policy
+# A stale snapshot could not land after a change of policy (open)
 
 **Who found it.** A tester of the core, a model that wrote none of the code, under load: 56 of 105 runs from snapshots.
 
@@ -6,8 +6,7 @@
 
 **Cause.** A refresh refuses a new policy, and the agent is run again. It then started from the same snapshot, with the same stale read of the policy.
 
-**Fix.** Such a branch moves to the head as it starts, and owes its stale reads, as a sixth attempt's does.
+**What failed.** Such a branch was made to move to the head as it starts, and to owe its stale reads, as a sixth attempt's does. The script passed, though 6 of 107 runs still conflicted while the policy kept changing.
+But testers then found two wrong results on that path, if the policy changed while the snapshot loaded: [a skipped check](snapshot-run-lands-under-the-old-policy.md) and [a merge under the old rule](snapshot-edit-merges-under-the-withdrawn-rule.md). Those are worse, so it was undone.
 
-**Left.** With the policy changing all the time, 6 of 107 such runs still ended `conflict`, with their changes kept. That was not traced. A change that comes after the run has started is the likely cause.
-
-**Test.** `faults/operator/snapshot-cannot-land-after-a-policy-change.sh`. Its case `deaf`, in which nothing may land, passed before.
+**Test.** `faults/operator/snapshot-cannot-land-after-a-policy-change.sh`. Its first two cases are expected to fail. In `deaf`, nothing may land.

@@ -11,7 +11,6 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
-	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -222,10 +221,9 @@ func (s *session) startFrom(saved *pb.SavedRun, formerAttempt uint32, mended boo
 }
 
 // oweUnlessAble moves the branch past a snapshot's stale reads if no conflict could: the token's holder may not lose,
-// and a branch that has started again, or whose policy has changed, would only start from the same snapshot once more.
+// and an open branch that has started again would only do so once more.
 func (s *session) oweUnlessAble(stale []*pb.Stale, repairFailed bool) error {
-	newPolicy := slices.ContainsFunc(stale, func(read *pb.Stale) bool { return read.Key == keys.Policy() })
-	if len(stale) == 0 || !repairFailed && !newPolicy && !s.attempt.Load().Token {
+	if len(stale) == 0 || !repairFailed && !s.attempt.Load().Token {
 		return nil
 	}
 	return s.branch.OweStaleReads(judge{s})
