@@ -8,6 +8,7 @@ All ran on 08c7d27a, on one machine of 32 cores with a load average of 45 to 165
 | The audit, `-seed 60918 -faults 60 -load full` | 30,394 runs, of which 28,256 committed. `verify` passed. Only promise 4 was broken: 1,750 of 1,885 windows were short, the worst at 0%. The machine's own overload was not told to the judge |
 | Eight loads with 187 faults and restarts, recorded and checked by a model that wrote none of the code | 18,923 runs. No acknowledged commit was lost, and no run lost more than five conflicts. One race broke promise 2, and is fixed. Shares were not judged by the exact rules |
 | `chaos --seed 60917` | 43,909 commits. Only shares were violated, 50 times |
+| The end-to-end tests with `-race` on two cores | Passed, in 48 minutes |
 | A rolling upgrade of 12 nodes from 0.4, under load | `verify` passed |
 
 The recorded loads left these unexplained or unfixed.
