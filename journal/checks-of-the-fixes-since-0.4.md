@@ -16,3 +16,4 @@ The recorded loads left these unexplained or unfixed.
 - Under `retain`, `logs` of an old run failed 69 times with `out_of_range`, where it should say that the output is gone.
 - Commits stopped for 6.1 s, and in a later load for 5.5 s, while a zone was paused. Four times they waited 8 to 11.5 s behind reservations, once of a run whose worker was cut off.
 - In an earlier load, a store stayed `stalled` for two minutes after a cut had healed.
+- Under systemd's `MemoryHigh=700M`, a worker whose run wrote 900 MiB of scratch held 699 MiB, and failed the trial's next reading, which allows 700. That happened twice. Release 0.4 held 695 and passed, once. The other tenant's runs landed each time. It was not traced.
