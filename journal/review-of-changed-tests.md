@@ -98,4 +98,4 @@ A developer who changed neither read two more. `operator/restored-snapshot-diffe
 `TestKnownOneLowStoreKeepsItsShards` has the condition of the test that it was.
 
 `store/retain-fills-the-disk` failed once though the stores were freeing their space: it stopped waiting at the first low reading, and judged a second, taken while a store copied a segment. It now asks for two low readings in a row, a second apart, within the same 70 s.
-A model that wrote neither change judged that **as strict**. It judged `rollout/joined-worker-knows-only-old-sequencers` **slightly weaker**, since it waited 20 s for the worker to save the addresses before killing it. That wait is now 3 s, and the README names the gap.
+A model that wrote neither change judged that **as strict**. It judged `rollout/joined-worker-knows-only-old-sequencers` **slightly weaker**, since it waited 20 s for the worker to save the addresses before killing it. That wait is gone, and the README names the gap.

@@ -24,8 +24,6 @@ comes_up first.log 100 || exit 2
 must by node add sequencer
 must by node remove sequencer-1
 land true
-sequencer=$(by status --json | jq -r '.nodes[] | select(.role == "sequencer").address')
-[ "${CASE:-}" = down ] || for _ in $(seq 30); do grep -qsF "$sequencer" joined/SEQUENCERS && break; sleep 0.1; done
 [ "${CASE:-}" = down ] || { kill -KILL "$MOCK"; wait "$MOCK"; }
 comes_up second.log 20; came=$?
 kill -KILL "$MOCK"; wait "$MOCK"; MOCK=
