@@ -345,7 +345,9 @@ type QueueCall struct {
 	//	*QueueCall_CancelAll
 	Call isQueueCall_Call `protobuf_oneof:"call"`
 	// The caller has the tenant's token, and not the operator's.
-	ByTenant      bool `protobuf:"varint,10,opt,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
+	ByTenant bool `protobuf:"varint,10,opt,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
+	// The run to add may wait a little for others to share its commit.
+	Unhurried     bool `protobuf:"varint,11,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *QueueCall) GetByTenant() bool {
 	return false
 }
 
+func (x *QueueCall) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
+	}
+	return false
+}
+
 type isQueueCall_Call interface {
 	isQueueCall_Call()
 }
@@ -525,7 +534,9 @@ type FindQueued struct {
 	// Answer once the run has ended, or after a few seconds.
 	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	// End it first.
-	Kill          bool `protobuf:"varint,4,opt,name=kill,proto3" json:"kill,omitempty"`
+	Kill bool `protobuf:"varint,4,opt,name=kill,proto3" json:"kill,omitempty"`
+	// In place of the rest.
+	Follow        *Follow `protobuf:"bytes,5,opt,name=follow,proto3" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +599,130 @@ func (x *FindQueued) GetKill() bool {
 	return false
 }
 
+func (x *FindQueued) GetFollow() *Follow {
+	if x != nil {
+		return x.Follow
+	}
+	return nil
+}
+
+// Follow is one round in which a gateway asks about all the queued runs of a tenant that its callers wait for.
+type Follow struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Follower uint64                 `protobuf:"fixed64,1,opt,name=follower,proto3" json:"follower,omitempty"`
+	// It counts from 0.
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// The runs to follow as well as those of earlier rounds.
+	Runs          []string `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Follow) Reset() {
+	*x = Follow{}
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Follow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Follow) ProtoMessage() {}
+
+func (x *Follow) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Follow.ProtoReflect.Descriptor instead.
+func (*Follow) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Follow) GetFollower() uint64 {
+	if x != nil {
+		return x.Follower
+	}
+	return 0
+}
+
+func (x *Follow) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Follow) GetRuns() []string {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type Followed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The scheduler has not had every earlier round. The follower must begin again.
+	Lost bool `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The runs that are no longer queued. One that has only an id must be looked up.
+	Left          []*api.RunResult `protobuf:"bytes,2,rep,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Followed) Reset() {
+	*x = Followed{}
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Followed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Followed) ProtoMessage() {}
+
+func (x *Followed) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Followed.ProtoReflect.Descriptor instead.
+func (*Followed) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Followed) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *Followed) GetLeft() []*api.RunResult {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
 // ListQueued asks for the campaigns that are not done, and for some of the runs that will start first.
 type ListQueued struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -598,7 +733,7 @@ type ListQueued struct {
 
 func (x *ListQueued) Reset() {
 	*x = ListQueued{}
-	mi := &file_branchyard_cluster_queue_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +745,7 @@ func (x *ListQueued) String() string {
 func (*ListQueued) ProtoMessage() {}
 
 func (x *ListQueued) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_queue_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +758,7 @@ func (x *ListQueued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueued.ProtoReflect.Descriptor instead.
 func (*ListQueued) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListQueued) GetRuns() uint32 {
@@ -640,14 +775,16 @@ type QueueReply struct {
 	Started   *api.StartCampaignResult `protobuf:"bytes,2,opt,name=started,proto3" json:"started,omitempty"`
 	Campaigns []*api.Campaign          `protobuf:"bytes,3,rep,name=campaigns,proto3" json:"campaigns,omitempty"`
 	// Runs whose receipts the queue has not seen.
-	Runs          []*api.LiveRun `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs []*api.LiveRun `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Release 0.5 leaves it out.
+	Followed      *Followed `protobuf:"bytes,5,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueueReply) Reset() {
 	*x = QueueReply{}
-	mi := &file_branchyard_cluster_queue_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +796,7 @@ func (x *QueueReply) String() string {
 func (*QueueReply) ProtoMessage() {}
 
 func (x *QueueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_queue_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +809,7 @@ func (x *QueueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueReply.ProtoReflect.Descriptor instead.
 func (*QueueReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QueueReply) GetFailure() *api.RunResult {
@@ -703,6 +840,13 @@ func (x *QueueReply) GetRuns() []*api.LiveRun {
 	return nil
 }
 
+func (x *QueueReply) GetFollowed() *Followed {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
+}
+
 // QueueChanged tells a gateway that runs were added to a campaign.
 type QueueChanged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -714,7 +858,7 @@ type QueueChanged struct {
 
 func (x *QueueChanged) Reset() {
 	*x = QueueChanged{}
-	mi := &file_branchyard_cluster_queue_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +870,7 @@ func (x *QueueChanged) String() string {
 func (*QueueChanged) ProtoMessage() {}
 
 func (x *QueueChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_queue_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_queue_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +883,7 @@ func (x *QueueChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueChanged.ProtoReflect.Descriptor instead.
 func (*QueueChanged) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QueueChanged) GetTenant() string {
@@ -787,7 +931,7 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\x04runs\x18\x02 \x03(\fR\x04runs\x12\x16\n" +
 	"\x06landed\x18\x03 \x03(\rR\x06landed\"#\n" +
 	"\rQueueOutcomes\x12\x12\n" +
-	"\x04runs\x18\x01 \x03(\rR\x04runs\"\xf1\x03\n" +
+	"\x04runs\x18\x01 \x03(\rR\x04runs\"\x8f\x04\n" +
 	"\tQueueCall\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12*\n" +
@@ -800,23 +944,33 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\n" +
 	"cancel_all\x18\t \x01(\v2\x14.branchyard.v1.EmptyH\x00R\tcancelAll\x12\x1b\n" +
 	"\tby_tenant\x18\n" +
-	" \x01(\bR\bbyTenantB\x06\n" +
-	"\x04call\"b\n" +
+	" \x01(\bR\bbyTenant\x12\x1c\n" +
+	"\tunhurried\x18\v \x01(\bR\tunhurriedB\x06\n" +
+	"\x04call\"\x96\x01\n" +
 	"\n" +
 	"FindQueued\x12\x1a\n" +
 	"\bcampaign\x18\x01 \x01(\tR\bcampaign\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x12\n" +
-	"\x04kill\x18\x04 \x01(\bR\x04kill\" \n" +
+	"\x04kill\x18\x04 \x01(\bR\x04kill\x122\n" +
+	"\x06follow\x18\x05 \x01(\v2\x1a.branchyard.cluster.FollowR\x06follow\"N\n" +
+	"\x06Follow\x12\x1a\n" +
+	"\bfollower\x18\x01 \x01(\x06R\bfollower\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
+	"\x04runs\x18\x03 \x03(\tR\x04runs\"L\n" +
+	"\bFollowed\x12\x12\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\x12,\n" +
+	"\x04left\x18\x02 \x03(\v2\x18.branchyard.v1.RunResultR\x04left\" \n" +
 	"\n" +
 	"ListQueued\x12\x12\n" +
-	"\x04runs\x18\x01 \x01(\rR\x04runs\"\xe1\x01\n" +
+	"\x04runs\x18\x01 \x01(\rR\x04runs\"\x9b\x02\n" +
 	"\n" +
 	"QueueReply\x122\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.branchyard.v1.RunResultR\afailure\x12<\n" +
 	"\astarted\x18\x02 \x01(\v2\".branchyard.v1.StartCampaignResultR\astarted\x125\n" +
 	"\tcampaigns\x18\x03 \x03(\v2\x17.branchyard.v1.CampaignR\tcampaigns\x12*\n" +
-	"\x04runs\x18\x04 \x03(\v2\x16.branchyard.v1.LiveRunR\x04runs\"B\n" +
+	"\x04runs\x18\x04 \x03(\v2\x16.branchyard.v1.LiveRunR\x04runs\x128\n" +
+	"\bfollowed\x18\x05 \x01(\v2\x1c.branchyard.cluster.FollowedR\bfollowed\"B\n" +
 	"\fQueueChanged\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bcampaign\x18\x02 \x01(\tR\bcampaignB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
@@ -833,7 +987,7 @@ func file_branchyard_cluster_queue_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_queue_proto_rawDescData
 }
 
-var file_branchyard_cluster_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_branchyard_cluster_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_branchyard_cluster_queue_proto_goTypes = []any{
 	(*CampaignHeader)(nil),             // 0: branchyard.cluster.CampaignHeader
 	(*QueueIndex)(nil),                 // 1: branchyard.cluster.QueueIndex
@@ -841,38 +995,43 @@ var file_branchyard_cluster_queue_proto_goTypes = []any{
 	(*QueueOutcomes)(nil),              // 3: branchyard.cluster.QueueOutcomes
 	(*QueueCall)(nil),                  // 4: branchyard.cluster.QueueCall
 	(*FindQueued)(nil),                 // 5: branchyard.cluster.FindQueued
-	(*ListQueued)(nil),                 // 6: branchyard.cluster.ListQueued
-	(*QueueReply)(nil),                 // 7: branchyard.cluster.QueueReply
-	(*QueueChanged)(nil),               // 8: branchyard.cluster.QueueChanged
-	(*api.Campaign)(nil),               // 9: branchyard.v1.Campaign
-	(*api.RunSpec)(nil),                // 10: branchyard.v1.RunSpec
-	(*api.StartCampaignRequest)(nil),   // 11: branchyard.v1.StartCampaignRequest
-	(*api.GetCampaignRequest)(nil),     // 12: branchyard.v1.GetCampaignRequest
-	(*api.ControlCampaignRequest)(nil), // 13: branchyard.v1.ControlCampaignRequest
-	(*api.Empty)(nil),                  // 14: branchyard.v1.Empty
-	(*api.RunResult)(nil),              // 15: branchyard.v1.RunResult
-	(*api.StartCampaignResult)(nil),    // 16: branchyard.v1.StartCampaignResult
-	(*api.LiveRun)(nil),                // 17: branchyard.v1.LiveRun
+	(*Follow)(nil),                     // 6: branchyard.cluster.Follow
+	(*Followed)(nil),                   // 7: branchyard.cluster.Followed
+	(*ListQueued)(nil),                 // 8: branchyard.cluster.ListQueued
+	(*QueueReply)(nil),                 // 9: branchyard.cluster.QueueReply
+	(*QueueChanged)(nil),               // 10: branchyard.cluster.QueueChanged
+	(*api.Campaign)(nil),               // 11: branchyard.v1.Campaign
+	(*api.RunSpec)(nil),                // 12: branchyard.v1.RunSpec
+	(*api.StartCampaignRequest)(nil),   // 13: branchyard.v1.StartCampaignRequest
+	(*api.GetCampaignRequest)(nil),     // 14: branchyard.v1.GetCampaignRequest
+	(*api.ControlCampaignRequest)(nil), // 15: branchyard.v1.ControlCampaignRequest
+	(*api.Empty)(nil),                  // 16: branchyard.v1.Empty
+	(*api.RunResult)(nil),              // 17: branchyard.v1.RunResult
+	(*api.StartCampaignResult)(nil),    // 18: branchyard.v1.StartCampaignResult
+	(*api.LiveRun)(nil),                // 19: branchyard.v1.LiveRun
 }
 var file_branchyard_cluster_queue_proto_depIdxs = []int32{
-	9,  // 0: branchyard.cluster.CampaignHeader.status:type_name -> branchyard.v1.Campaign
-	10, // 1: branchyard.cluster.QueueSpecs.defaults:type_name -> branchyard.v1.RunSpec
-	10, // 2: branchyard.cluster.QueueCall.add:type_name -> branchyard.v1.RunSpec
-	11, // 3: branchyard.cluster.QueueCall.start:type_name -> branchyard.v1.StartCampaignRequest
-	12, // 4: branchyard.cluster.QueueCall.get:type_name -> branchyard.v1.GetCampaignRequest
-	13, // 5: branchyard.cluster.QueueCall.control:type_name -> branchyard.v1.ControlCampaignRequest
+	11, // 0: branchyard.cluster.CampaignHeader.status:type_name -> branchyard.v1.Campaign
+	12, // 1: branchyard.cluster.QueueSpecs.defaults:type_name -> branchyard.v1.RunSpec
+	12, // 2: branchyard.cluster.QueueCall.add:type_name -> branchyard.v1.RunSpec
+	13, // 3: branchyard.cluster.QueueCall.start:type_name -> branchyard.v1.StartCampaignRequest
+	14, // 4: branchyard.cluster.QueueCall.get:type_name -> branchyard.v1.GetCampaignRequest
+	15, // 5: branchyard.cluster.QueueCall.control:type_name -> branchyard.v1.ControlCampaignRequest
 	5,  // 6: branchyard.cluster.QueueCall.find:type_name -> branchyard.cluster.FindQueued
-	6,  // 7: branchyard.cluster.QueueCall.list:type_name -> branchyard.cluster.ListQueued
-	14, // 8: branchyard.cluster.QueueCall.cancel_all:type_name -> branchyard.v1.Empty
-	15, // 9: branchyard.cluster.QueueReply.failure:type_name -> branchyard.v1.RunResult
-	16, // 10: branchyard.cluster.QueueReply.started:type_name -> branchyard.v1.StartCampaignResult
-	9,  // 11: branchyard.cluster.QueueReply.campaigns:type_name -> branchyard.v1.Campaign
-	17, // 12: branchyard.cluster.QueueReply.runs:type_name -> branchyard.v1.LiveRun
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 7: branchyard.cluster.QueueCall.list:type_name -> branchyard.cluster.ListQueued
+	16, // 8: branchyard.cluster.QueueCall.cancel_all:type_name -> branchyard.v1.Empty
+	6,  // 9: branchyard.cluster.FindQueued.follow:type_name -> branchyard.cluster.Follow
+	17, // 10: branchyard.cluster.Followed.left:type_name -> branchyard.v1.RunResult
+	17, // 11: branchyard.cluster.QueueReply.failure:type_name -> branchyard.v1.RunResult
+	18, // 12: branchyard.cluster.QueueReply.started:type_name -> branchyard.v1.StartCampaignResult
+	11, // 13: branchyard.cluster.QueueReply.campaigns:type_name -> branchyard.v1.Campaign
+	19, // 14: branchyard.cluster.QueueReply.runs:type_name -> branchyard.v1.LiveRun
+	7,  // 15: branchyard.cluster.QueueReply.followed:type_name -> branchyard.cluster.Followed
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_queue_proto_init() }
@@ -896,7 +1055,7 @@ func file_branchyard_cluster_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_queue_proto_rawDesc), len(file_branchyard_cluster_queue_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,7 +55,9 @@ type Execute struct {
 	// The run may have taken snapshots before a backup was restored, so it is in their family from its start.
 	Restored bool `protobuf:"varint,131,opt,name=restored,proto3" json:"restored,omitempty"`
 	// For a run from the durable queue. See Accept.
-	Fence         *Fence `protobuf:"bytes,190,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *Fence `protobuf:"bytes,190,opt,name=fence,proto3" json:"fence,omitempty"`
+	// If the worker has no room for it, the run goes to the durable queue and its caller sees no refusal.
+	MayQueue      bool `protobuf:"varint,191,opt,name=may_queue,json=mayQueue,proto3" json:"may_queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *Execute) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *Execute) GetMayQueue() bool {
+	if x != nil {
+		return x.MayQueue
+	}
+	return false
 }
 
 type Executed struct {
@@ -1274,7 +1283,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x80\x04\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x9e\x04\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -1294,7 +1303,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\tplaced_on\x18\\ \x01(\tR\bplacedOn\x12-\n" +
 	"\x04move\x18\x82\x01 \x01(\v2\x18.branchyard.cluster.MoveR\x04move\x12\x1b\n" +
 	"\brestored\x18\x83\x01 \x01(\bR\brestored\x120\n" +
-	"\x05fence\x18\xbe\x01 \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"\xaf\x02\n" +
+	"\x05fence\x18\xbe\x01 \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1c\n" +
+	"\tmay_queue\x18\xbf\x01 \x01(\bR\bmayQueue\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +

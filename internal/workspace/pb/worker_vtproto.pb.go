@@ -41,6 +41,7 @@ func (m *Execute) CloneVT() *Execute {
 	r.Move = m.Move.CloneVT()
 	r.Restored = m.Restored
 	r.Fence = m.Fence.CloneVT()
+	r.MayQueue = m.MayQueue
 	if rhs := m.Spec; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.RunSpec }); ok {
 			r.Spec = vtpb.CloneVT()
@@ -555,6 +556,9 @@ func (this *Execute) EqualVT(that *Execute) bool {
 		return false
 	}
 	if !this.Fence.EqualVT(that.Fence) {
+		return false
+	}
+	if this.MayQueue != that.MayQueue {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1260,6 +1264,18 @@ func (m *Execute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayQueue {
+		i--
+		if m.MayQueue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Fence != nil {
 		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
@@ -2618,6 +2634,9 @@ func (m *Execute) SizeVT() (n int) {
 		l = m.Fence.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MayQueue {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3480,6 +3499,26 @@ func (m *Execute) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayQueue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayQueue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6441,6 +6480,26 @@ func (m *Execute) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayQueue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayQueue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
