@@ -1965,8 +1965,12 @@ type Entry struct {
 	// Empty for a directory, and in a listing for a file that has merged edits.
 	Sha256 []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// The commit that last changed it.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	MtimeNs       int64  `protobuf:"varint,6,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	MtimeNs int64  `protobuf:"varint,6,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	// Only a build tool wrote it.
+	Built bool `protobuf:"varint,7,opt,name=built,proto3" json:"built,omitempty"`
+	// Runs see files from oldest to newest by this, and then by mtime_ns.
+	Place         uint64 `protobuf:"varint,8,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2039,6 +2043,20 @@ func (x *Entry) GetVersion() uint64 {
 func (x *Entry) GetMtimeNs() int64 {
 	if x != nil {
 		return x.MtimeNs
+	}
+	return 0
+}
+
+func (x *Entry) GetBuilt() bool {
+	if x != nil {
+		return x.Built
+	}
+	return false
+}
+
+func (x *Entry) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
 	}
 	return 0
 }
@@ -2582,7 +2600,9 @@ type ImportFile struct {
 	// The content is a rewrite of the file at the header's base, and merges with later edits under the file's rule.
 	Merge bool `protobuf:"varint,7,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Of two new files, the one with the higher order gets the later modification time.
-	Order         uint32 `protobuf:"varint,8,opt,name=order,proto3" json:"order,omitempty"`
+	Order uint32 `protobuf:"varint,8,opt,name=order,proto3" json:"order,omitempty"`
+	// It counts as written by a build tool.
+	Built         bool `protobuf:"varint,9,opt,name=built,proto3" json:"built,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2671,6 +2691,13 @@ func (x *ImportFile) GetOrder() uint32 {
 		return x.Order
 	}
 	return 0
+}
+
+func (x *ImportFile) GetBuilt() bool {
+	if x != nil {
+		return x.Built
+	}
+	return false
 }
 
 type ImportResult struct {
@@ -5523,14 +5550,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x13\n" +
 	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05afterB\x05\n" +
-	"\x03_at\"\x90\x01\n" +
+	"\x03_at\"\xbc\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x04 \x01(\fR\x06sha256\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x19\n" +
-	"\bmtime_ns\x18\x06 \x01(\x03R\amtimeNs\"g\n" +
+	"\bmtime_ns\x18\x06 \x01(\x03R\amtimeNs\x12\x14\n" +
+	"\x05built\x18\a \x01(\bR\x05built\x12\x14\n" +
+	"\x05place\x18\b \x01(\x04R\x05place\"g\n" +
 	"\aListing\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.branchyard.v1.EntryR\aentries\x12\x12\n" +
@@ -5573,7 +5602,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05_base\"T\n" +
 	"\x11ImportReservation\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12)\n" +
-	"\x10context_prefixes\x18\x02 \x03(\tR\x0fcontextPrefixes\"\xdc\x01\n" +
+	"\x10context_prefixes\x18\x02 \x03(\tR\x0fcontextPrefixes\"\xf2\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -5583,7 +5612,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12(\n" +
 	"\rexpect_sha256\x18\x06 \x01(\fH\x00R\fexpectSha256\x88\x01\x01\x12\x14\n" +
 	"\x05merge\x18\a \x01(\bR\x05merge\x12\x14\n" +
-	"\x05order\x18\b \x01(\rR\x05orderB\x10\n" +
+	"\x05order\x18\b \x01(\rR\x05order\x12\x14\n" +
+	"\x05built\x18\t \x01(\bR\x05builtB\x10\n" +
 	"\x0e_expect_sha256\"\xc0\x01\n" +
 	"\fImportResult\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x18\n" +

@@ -214,7 +214,9 @@ type Mutation struct {
 	// ADD_COUNTER: the increment. RECEIVE: how many of the oldest messages go.
 	Amount int64 `protobuf:"zigzag64,9,opt,name=amount,proto3" json:"amount,omitempty"`
 	// PUT_FILE: a file takes the place of a link, or a link that of a file. A listing shows which is which.
-	Retypes       bool `protobuf:"varint,10,opt,name=retypes,proto3" json:"retypes,omitempty"`
+	Retypes bool `protobuf:"varint,10,opt,name=retypes,proto3" json:"retypes,omitempty"`
+	// PUT_FILE and EDIT_FILE. It is left out while a store of release 0.5, which would not keep it, may apply the commit.
+	Age           *Age `protobuf:"bytes,30,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,77 @@ func (x *Mutation) GetRetypes() bool {
 	return false
 }
 
+func (x *Mutation) GetAge() *Age {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+// Age is what orders a file for build tools, beside its time. Most files have none. See package filetime.
+type Age struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only a build tool wrote it.
+	Built bool `protobuf:"varint,1,opt,name=built,proto3" json:"built,omitempty"`
+	// If set, the content is older than its commit, and is ordered among the files of this version.
+	ContentVersion uint64 `protobuf:"varint,2,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
+	// It comes after all of those, and before the next version's.
+	Between       bool `protobuf:"varint,3,opt,name=between,proto3" json:"between,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Age) Reset() {
+	*x = Age{}
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Age) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Age) ProtoMessage() {}
+
+func (x *Age) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Age.ProtoReflect.Descriptor instead.
+func (*Age) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Age) GetBuilt() bool {
+	if x != nil {
+		return x.Built
+	}
+	return false
+}
+
+func (x *Age) GetContentVersion() uint64 {
+	if x != nil {
+		return x.ContentVersion
+	}
+	return 0
+}
+
+func (x *Age) GetBetween() bool {
+	if x != nil {
+		return x.Between
+	}
+	return false
+}
+
 // Commit is one step of the commit order.
 type Commit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +417,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +429,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +442,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{2}
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -447,7 +520,7 @@ type QueueHold struct {
 
 func (x *QueueHold) Reset() {
 	*x = QueueHold{}
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +532,7 @@ func (x *QueueHold) String() string {
 func (*QueueHold) ProtoMessage() {}
 
 func (x *QueueHold) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +545,7 @@ func (x *QueueHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueHold.ProtoReflect.Descriptor instead.
 func (*QueueHold) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QueueHold) GetTenant() string {
@@ -519,7 +592,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +604,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +617,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *End) GetSerial() uint64 {
@@ -647,7 +720,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +732,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_commit_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_commit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +745,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_commit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetSerial() uint64 {
@@ -715,7 +788,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\aordinal\x18\x04 \x01(\rR\aordinal\x12\x16\n" +
 	"\x06inline\x18\x05 \x01(\fR\x06inline\x12\x14\n" +
 	"\x05delta\x18\x06 \x01(\fR\x05delta\x12\x1a\n" +
-	"\bsnapshot\x18\x14 \x01(\tR\bsnapshot\"\xd9\x03\n" +
+	"\bsnapshot\x18\x14 \x01(\tR\bsnapshot\"\x84\x04\n" +
 	"\bMutation\x12/\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1f.branchyard.cluster.Mutation.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -727,7 +800,8 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x05value\x18\b \x01(\fR\x05value\x12\x16\n" +
 	"\x06amount\x18\t \x01(\x12R\x06amount\x12\x18\n" +
 	"\aretypes\x18\n" +
-	" \x01(\bR\aretypes\"\x9c\x01\n" +
+	" \x01(\bR\aretypes\x12)\n" +
+	"\x03age\x18\x1e \x01(\v2\x17.branchyard.cluster.AgeR\x03age\"\x9c\x01\n" +
 	"\x02Op\x12\f\n" +
 	"\bPUT_FILE\x10\x00\x12\r\n" +
 	"\tEDIT_FILE\x10\x01\x12\x0f\n" +
@@ -739,7 +813,11 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x0eDELETE_CONTEXT\x10\x06\x12\x0f\n" +
 	"\vADD_COUNTER\x10\a\x12\b\n" +
 	"\x04SEND\x10\b\x12\v\n" +
-	"\aRECEIVE\x10\t\"\xd4\x02\n" +
+	"\aRECEIVE\x10\t\"^\n" +
+	"\x03Age\x12\x14\n" +
+	"\x05built\x18\x01 \x01(\bR\x05built\x12'\n" +
+	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x18\n" +
+	"\abetween\x18\x03 \x01(\bR\abetween\"\xd4\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x14\n" +
@@ -791,36 +869,38 @@ func file_branchyard_cluster_commit_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_commit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_branchyard_cluster_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_branchyard_cluster_commit_proto_goTypes = []any{
 	(Mutation_Op)(0),    // 0: branchyard.cluster.Mutation.Op
 	(*Body)(nil),        // 1: branchyard.cluster.Body
 	(*Mutation)(nil),    // 2: branchyard.cluster.Mutation
-	(*Commit)(nil),      // 3: branchyard.cluster.Commit
-	(*QueueHold)(nil),   // 4: branchyard.cluster.QueueHold
-	(*End)(nil),         // 5: branchyard.cluster.End
-	(*Chunk)(nil),       // 6: branchyard.cluster.Chunk
-	(*Edit)(nil),        // 7: branchyard.cluster.Edit
-	(*Search)(nil),      // 8: branchyard.cluster.Search
-	(*api.Receipt)(nil), // 9: branchyard.v1.Receipt
+	(*Age)(nil),         // 3: branchyard.cluster.Age
+	(*Commit)(nil),      // 4: branchyard.cluster.Commit
+	(*QueueHold)(nil),   // 5: branchyard.cluster.QueueHold
+	(*End)(nil),         // 6: branchyard.cluster.End
+	(*Chunk)(nil),       // 7: branchyard.cluster.Chunk
+	(*Edit)(nil),        // 8: branchyard.cluster.Edit
+	(*Search)(nil),      // 9: branchyard.cluster.Search
+	(*api.Receipt)(nil), // 10: branchyard.v1.Receipt
 }
 var file_branchyard_cluster_commit_proto_depIdxs = []int32{
 	0,  // 0: branchyard.cluster.Mutation.op:type_name -> branchyard.cluster.Mutation.Op
 	1,  // 1: branchyard.cluster.Mutation.body:type_name -> branchyard.cluster.Body
-	7,  // 2: branchyard.cluster.Mutation.edit:type_name -> branchyard.cluster.Edit
-	2,  // 3: branchyard.cluster.Commit.mutations:type_name -> branchyard.cluster.Mutation
-	8,  // 4: branchyard.cluster.Commit.searches:type_name -> branchyard.cluster.Search
-	4,  // 5: branchyard.cluster.Commit.queue_holds:type_name -> branchyard.cluster.QueueHold
-	9,  // 6: branchyard.cluster.End.receipt:type_name -> branchyard.v1.Receipt
-	3,  // 7: branchyard.cluster.End.commit:type_name -> branchyard.cluster.Commit
-	1,  // 8: branchyard.cluster.End.output:type_name -> branchyard.cluster.Body
-	1,  // 9: branchyard.cluster.End.kept_changes:type_name -> branchyard.cluster.Body
-	2,  // 10: branchyard.cluster.Chunk.mutations:type_name -> branchyard.cluster.Mutation
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 2: branchyard.cluster.Mutation.edit:type_name -> branchyard.cluster.Edit
+	3,  // 3: branchyard.cluster.Mutation.age:type_name -> branchyard.cluster.Age
+	2,  // 4: branchyard.cluster.Commit.mutations:type_name -> branchyard.cluster.Mutation
+	9,  // 5: branchyard.cluster.Commit.searches:type_name -> branchyard.cluster.Search
+	5,  // 6: branchyard.cluster.Commit.queue_holds:type_name -> branchyard.cluster.QueueHold
+	10, // 7: branchyard.cluster.End.receipt:type_name -> branchyard.v1.Receipt
+	4,  // 8: branchyard.cluster.End.commit:type_name -> branchyard.cluster.Commit
+	1,  // 9: branchyard.cluster.End.output:type_name -> branchyard.cluster.Body
+	1,  // 10: branchyard.cluster.End.kept_changes:type_name -> branchyard.cluster.Body
+	2,  // 11: branchyard.cluster.Chunk.mutations:type_name -> branchyard.cluster.Mutation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_commit_proto_init() }
@@ -830,15 +910,15 @@ func file_branchyard_cluster_commit_proto_init() {
 	}
 	file_branchyard_cluster_edit_proto_init()
 	file_branchyard_cluster_search_proto_init()
-	file_branchyard_cluster_commit_proto_msgTypes[2].OneofWrappers = []any{}
 	file_branchyard_cluster_commit_proto_msgTypes[3].OneofWrappers = []any{}
+	file_branchyard_cluster_commit_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_commit_proto_rawDesc), len(file_branchyard_cluster_commit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -468,6 +468,7 @@ type Entry struct {
 	Next   uint64 `protobuf:"varint,12,opt,name=next,proto3" json:"next,omitempty"`
 	// In listings only: the name in its directory, or the whole key.
 	Name          string `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
+	Age           *Age   `protobuf:"bytes,30,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +592,13 @@ func (x *Entry) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Entry) GetAge() *Age {
+	if x != nil {
+		return x.Age
+	}
+	return nil
 }
 
 // LookupRequest reads names from any of one store's shards.
@@ -3236,7 +3244,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\fOUT_OF_TOUCH\x10\x02\"7\n" +
 	"\tFeedEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batch\"\xc0\x03\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batch\"\xeb\x03\n" +
 	"\x05Entry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.branchyard.cluster.Entry.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3252,7 +3260,8 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"hasContent\x12\x16\n" +
 	"\x06oldest\x18\v \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04next\x18\f \x01(\x04R\x04next\x12\x12\n" +
-	"\x04name\x18\r \x01(\tR\x04name\"D\n" +
+	"\x04name\x18\r \x01(\tR\x04name\x12)\n" +
+	"\x03age\x18\x1e \x01(\v2\x17.branchyard.cluster.AgeR\x03age\"D\n" +
 	"\x04Kind\x12\v\n" +
 	"\aMISSING\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +
@@ -3529,43 +3538,45 @@ var file_branchyard_cluster_store_proto_goTypes = []any{
 	(*StateRequest)(nil),         // 44: branchyard.cluster.StateRequest
 	(*VersionsReply_Change)(nil), // 45: branchyard.cluster.VersionsReply.Change
 	(*Body)(nil),                 // 46: branchyard.cluster.Body
-	(*Search)(nil),               // 47: branchyard.cluster.Search
-	(*End)(nil),                  // 48: branchyard.cluster.End
-	(*Edit)(nil),                 // 49: branchyard.cluster.Edit
+	(*Age)(nil),                  // 47: branchyard.cluster.Age
+	(*Search)(nil),               // 48: branchyard.cluster.Search
+	(*End)(nil),                  // 49: branchyard.cluster.End
+	(*Edit)(nil),                 // 50: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
 	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
 	46, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
-	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
-	10, // 5: branchyard.cluster.LookupReply.changes:type_name -> branchyard.cluster.PathChanges
-	0,  // 6: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
-	7,  // 7: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
-	10, // 8: branchyard.cluster.ListReply.changes:type_name -> branchyard.cluster.PathChanges
-	47, // 9: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
-	7,  // 10: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
-	46, // 11: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	45, // 12: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	48, // 13: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	48, // 14: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
-	32, // 15: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
-	32, // 16: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	37, // 17: branchyard.cluster.ShardState.terms:type_name -> branchyard.cluster.StampedTerm
-	36, // 18: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	37, // 19: branchyard.cluster.CopyReply.term:type_name -> branchyard.cluster.StampedTerm
-	36, // 20: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	32, // 21: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	43, // 22: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
-	3,  // 23: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
-	7,  // 24: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
-	7,  // 25: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	49, // 26: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	47, // 4: branchyard.cluster.Entry.age:type_name -> branchyard.cluster.Age
+	0,  // 5: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
+	10, // 6: branchyard.cluster.LookupReply.changes:type_name -> branchyard.cluster.PathChanges
+	0,  // 7: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
+	7,  // 8: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
+	10, // 9: branchyard.cluster.ListReply.changes:type_name -> branchyard.cluster.PathChanges
+	48, // 10: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
+	7,  // 11: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
+	46, // 12: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	45, // 13: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	49, // 14: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	49, // 15: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	32, // 16: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
+	32, // 17: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
+	37, // 18: branchyard.cluster.ShardState.terms:type_name -> branchyard.cluster.StampedTerm
+	36, // 19: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	37, // 20: branchyard.cluster.CopyReply.term:type_name -> branchyard.cluster.StampedTerm
+	36, // 21: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	32, // 22: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	43, // 23: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	3,  // 24: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
+	7,  // 25: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
+	7,  // 26: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	50, // 27: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
