@@ -212,7 +212,11 @@ type MovingRun struct {
 	Footprint    *SavedFootprint `protobuf:"bytes,7,opt,name=footprint,proto3" json:"footprint,omitempty"`
 	Traits       *MountTraits    `protobuf:"bytes,8,opt,name=traits,proto3" json:"traits,omitempty"`
 	// What the branch had lost before, if its caller has yet to hear of that.
-	UntoldNotice  string `protobuf:"bytes,9,opt,name=untold_notice,json=untoldNotice,proto3" json:"untold_notice,omitempty"`
+	UntoldNotice string `protobuf:"bytes,9,opt,name=untold_notice,json=untoldNotice,proto3" json:"untold_notice,omitempty"`
+	// What the run has set aside, and keeps if it ends now.
+	Work *SavedWork `protobuf:"bytes,10,opt,name=work,proto3" json:"work,omitempty"`
+	// It is missing from release 0.5.
+	Standing      *SavedStanding `protobuf:"bytes,11,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +314,225 @@ func (x *MovingRun) GetUntoldNotice() string {
 	return ""
 }
 
+func (x *MovingRun) GetWork() *SavedWork {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *MovingRun) GetStanding() *SavedStanding {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+// SavedWork is a copy of a run's changes.
+type SavedWork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Kept, as it is stored.
+	Encoded       []byte   `protobuf:"bytes,1,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	Fork          uint64   `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
+	Ignored       uint32   `protobuf:"varint,3,opt,name=ignored,proto3" json:"ignored,omitempty"`
+	IgnoredPaths  [][]byte `protobuf:"bytes,4,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
+	Dropped       []string `protobuf:"bytes,5,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Empty         bool     `protobuf:"varint,6,opt,name=empty,proto3" json:"empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedWork) Reset() {
+	*x = SavedWork{}
+	mi := &file_branchyard_cluster_move_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedWork) ProtoMessage() {}
+
+func (x *SavedWork) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_move_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedWork.ProtoReflect.Descriptor instead.
+func (*SavedWork) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedWork) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+func (x *SavedWork) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
+func (x *SavedWork) GetIgnored() uint32 {
+	if x != nil {
+		return x.Ignored
+	}
+	return 0
+}
+
+func (x *SavedWork) GetIgnoredPaths() [][]byte {
+	if x != nil {
+		return x.IgnoredPaths
+	}
+	return nil
+}
+
+func (x *SavedWork) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *SavedWork) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
+// SavedStanding is how far a branch has come since it began. A run from a snapshot begins that anew.
+type SavedStanding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Began         uint32                 `protobuf:"varint,1,opt,name=began,proto3" json:"began,omitempty"`
+	OriginAttempt uint32                 `protobuf:"varint,2,opt,name=origin_attempt,json=originAttempt,proto3" json:"origin_attempt,omitempty"`
+	// Those of SavedRun.repairs that the snapshot did not bring.
+	OwnRepairs      uint32 `protobuf:"varint,3,opt,name=own_repairs,json=ownRepairs,proto3" json:"own_repairs,omitempty"`
+	UncountedReruns uint32 `protobuf:"varint,4,opt,name=uncounted_reruns,json=uncountedReruns,proto3" json:"uncounted_reruns,omitempty"`
+	Mended          bool   `protobuf:"varint,5,opt,name=mended,proto3" json:"mended,omitempty"`
+	Finished        bool   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	BeganStale      bool   `protobuf:"varint,7,opt,name=began_stale,json=beganStale,proto3" json:"began_stale,omitempty"`
+	Restarted       bool   `protobuf:"varint,8,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// The serial of the last report that came with the snapshot.
+	InheritedSerial uint64 `protobuf:"varint,9,opt,name=inherited_serial,json=inheritedSerial,proto3" json:"inherited_serial,omitempty"`
+	FirstLooks      uint64 `protobuf:"varint,10,opt,name=first_looks,json=firstLooks,proto3" json:"first_looks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SavedStanding) Reset() {
+	*x = SavedStanding{}
+	mi := &file_branchyard_cluster_move_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedStanding) ProtoMessage() {}
+
+func (x *SavedStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_move_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedStanding.ProtoReflect.Descriptor instead.
+func (*SavedStanding) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SavedStanding) GetBegan() uint32 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetOriginAttempt() uint32 {
+	if x != nil {
+		return x.OriginAttempt
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetOwnRepairs() uint32 {
+	if x != nil {
+		return x.OwnRepairs
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetUncountedReruns() uint32 {
+	if x != nil {
+		return x.UncountedReruns
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetMended() bool {
+	if x != nil {
+		return x.Mended
+	}
+	return false
+}
+
+func (x *SavedStanding) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *SavedStanding) GetBeganStale() bool {
+	if x != nil {
+		return x.BeganStale
+	}
+	return false
+}
+
+func (x *SavedStanding) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
+func (x *SavedStanding) GetInheritedSerial() uint64 {
+	if x != nil {
+		return x.InheritedSerial
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetFirstLooks() uint64 {
+	if x != nil {
+		return x.FirstLooks
+	}
+	return 0
+}
+
 // SavedFootprint is a reservation.Footprint.
 type SavedFootprint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +547,7 @@ type SavedFootprint struct {
 
 func (x *SavedFootprint) Reset() {
 	*x = SavedFootprint{}
-	mi := &file_branchyard_cluster_move_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_move_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +559,7 @@ func (x *SavedFootprint) String() string {
 func (*SavedFootprint) ProtoMessage() {}
 
 func (x *SavedFootprint) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_move_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_move_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +572,7 @@ func (x *SavedFootprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFootprint.ProtoReflect.Descriptor instead.
 func (*SavedFootprint) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedFootprint) GetKeys() []uint64 {
@@ -399,7 +622,7 @@ type MountTraits struct {
 
 func (x *MountTraits) Reset() {
 	*x = MountTraits{}
-	mi := &file_branchyard_cluster_move_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_move_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +634,7 @@ func (x *MountTraits) String() string {
 func (*MountTraits) ProtoMessage() {}
 
 func (x *MountTraits) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_move_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_move_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +647,7 @@ func (x *MountTraits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountTraits.ProtoReflect.Descriptor instead.
 func (*MountTraits) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MountTraits) GetLinked() []*MountTraits_Linked {
@@ -452,7 +675,7 @@ type MountTraits_Linked struct {
 
 func (x *MountTraits_Linked) Reset() {
 	*x = MountTraits_Linked{}
-	mi := &file_branchyard_cluster_move_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_move_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +687,7 @@ func (x *MountTraits_Linked) String() string {
 func (*MountTraits_Linked) ProtoMessage() {}
 
 func (x *MountTraits_Linked) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_move_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_move_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +700,7 @@ func (x *MountTraits_Linked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountTraits_Linked.ProtoReflect.Descriptor instead.
 func (*MountTraits_Linked) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{4, 1}
+	return file_branchyard_cluster_move_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *MountTraits_Linked) GetKind() uint32 {
@@ -510,7 +733,7 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\aSCRATCH\x10\x02\"Z\n" +
 	"\vFetchedMove\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.branchyard.cluster.ExecuteR\arequest\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x99\x03\n" +
+	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x8b\x04\n" +
 	"\tMovingRun\x122\n" +
 	"\x05saved\x18\x01 \x01(\v2\x1c.branchyard.cluster.SavedRunR\x05saved\x12\x1f\n" +
 	"\vhas_scratch\x18\x02 \x01(\bR\n" +
@@ -521,7 +744,32 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\acounted\x18\x06 \x03(\x06R\acounted\x12@\n" +
 	"\tfootprint\x18\a \x01(\v2\".branchyard.cluster.SavedFootprintR\tfootprint\x127\n" +
 	"\x06traits\x18\b \x01(\v2\x1f.branchyard.cluster.MountTraitsR\x06traits\x12#\n" +
-	"\runtold_notice\x18\t \x01(\tR\funtoldNotice\"\x86\x01\n" +
+	"\runtold_notice\x18\t \x01(\tR\funtoldNotice\x121\n" +
+	"\x04work\x18\n" +
+	" \x01(\v2\x1d.branchyard.cluster.SavedWorkR\x04work\x12=\n" +
+	"\bstanding\x18\v \x01(\v2!.branchyard.cluster.SavedStandingR\bstanding\"\xa8\x01\n" +
+	"\tSavedWork\x12\x18\n" +
+	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x12\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x18\n" +
+	"\aignored\x18\x03 \x01(\rR\aignored\x12#\n" +
+	"\rignored_paths\x18\x04 \x03(\fR\fignoredPaths\x12\x18\n" +
+	"\adropped\x18\x05 \x03(\tR\adropped\x12\x14\n" +
+	"\x05empty\x18\x06 \x01(\bR\x05empty\"\xd7\x02\n" +
+	"\rSavedStanding\x12\x14\n" +
+	"\x05began\x18\x01 \x01(\rR\x05began\x12%\n" +
+	"\x0eorigin_attempt\x18\x02 \x01(\rR\roriginAttempt\x12\x1f\n" +
+	"\vown_repairs\x18\x03 \x01(\rR\n" +
+	"ownRepairs\x12)\n" +
+	"\x10uncounted_reruns\x18\x04 \x01(\rR\x0funcountedReruns\x12\x16\n" +
+	"\x06mended\x18\x05 \x01(\bR\x06mended\x12\x1a\n" +
+	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x1f\n" +
+	"\vbegan_stale\x18\a \x01(\bR\n" +
+	"beganStale\x12\x1c\n" +
+	"\trestarted\x18\b \x01(\bR\trestarted\x12)\n" +
+	"\x10inherited_serial\x18\t \x01(\x04R\x0finheritedSerial\x12\x1f\n" +
+	"\vfirst_looks\x18\n" +
+	" \x01(\x04R\n" +
+	"firstLooks\"\x86\x01\n" +
 	"\x0eSavedFootprint\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x12\n" +
 	"\x04uses\x18\x02 \x03(\rR\x04uses\x12\x14\n" +
@@ -551,34 +799,38 @@ func file_branchyard_cluster_move_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_move_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_branchyard_cluster_move_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_branchyard_cluster_move_proto_goTypes = []any{
 	(FetchMove_Part)(0),        // 0: branchyard.cluster.FetchMove.Part
 	(*FetchMove)(nil),          // 1: branchyard.cluster.FetchMove
 	(*FetchedMove)(nil),        // 2: branchyard.cluster.FetchedMove
 	(*MovingRun)(nil),          // 3: branchyard.cluster.MovingRun
-	(*SavedFootprint)(nil),     // 4: branchyard.cluster.SavedFootprint
-	(*MountTraits)(nil),        // 5: branchyard.cluster.MountTraits
-	nil,                        // 6: branchyard.cluster.MountTraits.ToggledEntry
-	(*MountTraits_Linked)(nil), // 7: branchyard.cluster.MountTraits.Linked
-	(*Execute)(nil),            // 8: branchyard.cluster.Execute
-	(*SavedRun)(nil),           // 9: branchyard.cluster.SavedRun
-	(*SavedStale)(nil),         // 10: branchyard.cluster.SavedStale
+	(*SavedWork)(nil),          // 4: branchyard.cluster.SavedWork
+	(*SavedStanding)(nil),      // 5: branchyard.cluster.SavedStanding
+	(*SavedFootprint)(nil),     // 6: branchyard.cluster.SavedFootprint
+	(*MountTraits)(nil),        // 7: branchyard.cluster.MountTraits
+	nil,                        // 8: branchyard.cluster.MountTraits.ToggledEntry
+	(*MountTraits_Linked)(nil), // 9: branchyard.cluster.MountTraits.Linked
+	(*Execute)(nil),            // 10: branchyard.cluster.Execute
+	(*SavedRun)(nil),           // 11: branchyard.cluster.SavedRun
+	(*SavedStale)(nil),         // 12: branchyard.cluster.SavedStale
 }
 var file_branchyard_cluster_move_proto_depIdxs = []int32{
 	0,  // 0: branchyard.cluster.FetchMove.part:type_name -> branchyard.cluster.FetchMove.Part
-	8,  // 1: branchyard.cluster.FetchedMove.request:type_name -> branchyard.cluster.Execute
-	9,  // 2: branchyard.cluster.MovingRun.saved:type_name -> branchyard.cluster.SavedRun
-	10, // 3: branchyard.cluster.MovingRun.last_refresh:type_name -> branchyard.cluster.SavedStale
-	4,  // 4: branchyard.cluster.MovingRun.footprint:type_name -> branchyard.cluster.SavedFootprint
-	5,  // 5: branchyard.cluster.MovingRun.traits:type_name -> branchyard.cluster.MountTraits
-	7,  // 6: branchyard.cluster.MountTraits.linked:type_name -> branchyard.cluster.MountTraits.Linked
-	6,  // 7: branchyard.cluster.MountTraits.toggled:type_name -> branchyard.cluster.MountTraits.ToggledEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 1: branchyard.cluster.FetchedMove.request:type_name -> branchyard.cluster.Execute
+	11, // 2: branchyard.cluster.MovingRun.saved:type_name -> branchyard.cluster.SavedRun
+	12, // 3: branchyard.cluster.MovingRun.last_refresh:type_name -> branchyard.cluster.SavedStale
+	6,  // 4: branchyard.cluster.MovingRun.footprint:type_name -> branchyard.cluster.SavedFootprint
+	7,  // 5: branchyard.cluster.MovingRun.traits:type_name -> branchyard.cluster.MountTraits
+	4,  // 6: branchyard.cluster.MovingRun.work:type_name -> branchyard.cluster.SavedWork
+	5,  // 7: branchyard.cluster.MovingRun.standing:type_name -> branchyard.cluster.SavedStanding
+	9,  // 8: branchyard.cluster.MountTraits.linked:type_name -> branchyard.cluster.MountTraits.Linked
+	8,  // 9: branchyard.cluster.MountTraits.toggled:type_name -> branchyard.cluster.MountTraits.ToggledEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_move_proto_init() }
@@ -594,7 +846,7 @@ func file_branchyard_cluster_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_move_proto_rawDesc), len(file_branchyard_cluster_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

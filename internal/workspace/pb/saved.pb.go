@@ -382,12 +382,16 @@ type SavedBranch struct {
 	Dropped      []string     `protobuf:"bytes,12,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	// How many of the reads used up the quota.
 	CountedReads uint32 `protobuf:"varint,13,opt,name=counted_reads,json=countedReads,proto3" json:"counted_reads,omitempty"`
-	// Only a branch that moves keeps these two.
-	Origin        uint64     `protobuf:"varint,14,opt,name=origin,proto3" json:"origin,omitempty"`
-	Refreshes     bool       `protobuf:"varint,15,opt,name=refreshes,proto3" json:"refreshes,omitempty"`
-	DroppedWrites []*Dropped `protobuf:"bytes,30,rep,name=dropped_writes,json=droppedWrites,proto3" json:"dropped_writes,omitempty"`
-	StaleSince    uint64     `protobuf:"varint,31,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
-	Listed        []string   `protobuf:"bytes,32,rep,name=listed,proto3" json:"listed,omitempty"`
+	// Only a branch that moves keeps these, up to dropped_by.
+	Origin        uint64            `protobuf:"varint,14,opt,name=origin,proto3" json:"origin,omitempty"`
+	Refreshes     bool              `protobuf:"varint,15,opt,name=refreshes,proto3" json:"refreshes,omitempty"`
+	Looks         uint64            `protobuf:"varint,90,opt,name=looks,proto3" json:"looks,omitempty"`
+	Told          bool              `protobuf:"varint,91,opt,name=told,proto3" json:"told,omitempty"`
+	Looked        []string          `protobuf:"bytes,92,rep,name=looked,proto3" json:"looked,omitempty"`
+	DroppedBy     map[string]uint64 `protobuf:"bytes,93,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	DroppedWrites []*Dropped        `protobuf:"bytes,30,rep,name=dropped_writes,json=droppedWrites,proto3" json:"dropped_writes,omitempty"`
+	StaleSince    uint64            `protobuf:"varint,31,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
+	Listed        []string          `protobuf:"bytes,32,rep,name=listed,proto3" json:"listed,omitempty"`
 	// The times of the branch's own writes begin here. It is zero if there are none, and from release 0.4.
 	OwnTimesNs int64           `protobuf:"varint,40,opt,name=own_times_ns,json=ownTimesNs,proto3" json:"own_times_ns,omitempty"`
 	Arrivals   []*SavedArrival `protobuf:"bytes,41,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
@@ -530,6 +534,34 @@ func (x *SavedBranch) GetRefreshes() bool {
 		return x.Refreshes
 	}
 	return false
+}
+
+func (x *SavedBranch) GetLooks() uint64 {
+	if x != nil {
+		return x.Looks
+	}
+	return 0
+}
+
+func (x *SavedBranch) GetTold() bool {
+	if x != nil {
+		return x.Told
+	}
+	return false
+}
+
+func (x *SavedBranch) GetLooked() []string {
+	if x != nil {
+		return x.Looked
+	}
+	return nil
+}
+
+func (x *SavedBranch) GetDroppedBy() map[string]uint64 {
+	if x != nil {
+		return x.DroppedBy
+	}
+	return nil
 }
 
 func (x *SavedBranch) GetDroppedWrites() []*Dropped {
@@ -1072,7 +1104,9 @@ type SavedDebt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stale *SavedStale            `protobuf:"bytes,1,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The position of its search, counted from 1.
-	Search        uint32 `protobuf:"varint,2,opt,name=search,proto3" json:"search,omitempty"`
+	Search uint32 `protobuf:"varint,2,opt,name=search,proto3" json:"search,omitempty"`
+	// What a repair found at its path. Only a branch that moves keeps it.
+	Reported      *Entry `protobuf:"bytes,90,opt,name=reported,proto3" json:"reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1153,13 @@ func (x *SavedDebt) GetSearch() uint32 {
 		return x.Search
 	}
 	return 0
+}
+
+func (x *SavedDebt) GetReported() *Entry {
+	if x != nil {
+		return x.Reported
+	}
+	return nil
 }
 
 // SavedStale is an agent.Stale.
@@ -1526,7 +1567,7 @@ type SavedSearch_OwnPath struct {
 
 func (x *SavedSearch_OwnPath) Reset() {
 	*x = SavedSearch_OwnPath{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1579,7 @@ func (x *SavedSearch_OwnPath) String() string {
 func (*SavedSearch_OwnPath) ProtoMessage() {}
 
 func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1629,7 @@ type SavedCalls_Command struct {
 
 func (x *SavedCalls_Command) Reset() {
 	*x = SavedCalls_Command{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1641,7 @@ func (x *SavedCalls_Command) String() string {
 func (*SavedCalls_Command) ProtoMessage() {}
 
 func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1743,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12#\n" +
 	"\rimported_tree\x18\x04 \x01(\fR\fimportedTree\x12\x12\n" +
 	"\x04dirs\x18\x05 \x03(\tR\x04dirs\x12\x12\n" +
-	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xca\x06\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\x99\b\n" +
 	"\vSavedBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.branchyard.cluster.SavedEntryR\aentries\x12\x1f\n" +
@@ -1721,7 +1762,12 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\adropped\x18\f \x03(\tR\adropped\x12#\n" +
 	"\rcounted_reads\x18\r \x01(\rR\fcountedReads\x12\x16\n" +
 	"\x06origin\x18\x0e \x01(\x04R\x06origin\x12\x1c\n" +
-	"\trefreshes\x18\x0f \x01(\bR\trefreshes\x12B\n" +
+	"\trefreshes\x18\x0f \x01(\bR\trefreshes\x12\x14\n" +
+	"\x05looks\x18Z \x01(\x04R\x05looks\x12\x12\n" +
+	"\x04told\x18[ \x01(\bR\x04told\x12\x16\n" +
+	"\x06looked\x18\\ \x03(\tR\x06looked\x12M\n" +
+	"\n" +
+	"dropped_by\x18] \x03(\v2..branchyard.cluster.SavedBranch.DroppedByEntryR\tdroppedBy\x12B\n" +
 	"\x0edropped_writes\x18\x1e \x03(\v2\x1b.branchyard.cluster.DroppedR\rdroppedWrites\x12\x1f\n" +
 	"\vstale_since\x18\x1f \x01(\x04R\n" +
 	"staleSince\x12\x16\n" +
@@ -1731,7 +1777,10 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\barrivals\x18) \x03(\v2 .branchyard.cluster.SavedArrivalR\barrivals\x12>\n" +
 	"\n" +
 	"unreported\x18< \x03(\v2\x1e.branchyard.cluster.SavedStaleR\n" +
-	"unreported\"\x80\x01\n" +
+	"unreported\x1a<\n" +
+	"\x0eDroppedByEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x01\n" +
 	"\fSavedArrival\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x04R\x04seen\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
@@ -1788,10 +1837,11 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\aOwnPath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04kept\x18\x03 \x01(\bR\x04kept\"Y\n" +
+	"\x04kept\x18\x03 \x01(\bR\x04kept\"\x90\x01\n" +
 	"\tSavedDebt\x124\n" +
 	"\x05stale\x18\x01 \x01(\v2\x1e.branchyard.cluster.SavedStaleR\x05stale\x12\x16\n" +
-	"\x06search\x18\x02 \x01(\rR\x06search\"\x95\x01\n" +
+	"\x06search\x18\x02 \x01(\rR\x06search\x125\n" +
+	"\breported\x18Z \x01(\v2\x19.branchyard.cluster.EntryR\breported\"\x95\x01\n" +
 	"\n" +
 	"SavedStale\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
@@ -1848,7 +1898,7 @@ func file_branchyard_cluster_saved_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_saved_proto_rawDescData
 }
 
-var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedRun)(nil),               // 0: branchyard.cluster.SavedRun
 	(*SavedRepository)(nil),        // 1: branchyard.cluster.SavedRepository
@@ -1862,17 +1912,18 @@ var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedMove)(nil),              // 9: branchyard.cluster.SavedMove
 	(*SavedCalls)(nil),             // 10: branchyard.cluster.SavedCalls
 	(*SavedRepository_Commit)(nil), // 11: branchyard.cluster.SavedRepository.Commit
-	(*SavedSearch_OwnPath)(nil),    // 12: branchyard.cluster.SavedSearch.OwnPath
-	nil,                            // 13: branchyard.cluster.SavedCalls.ExtensionsEntry
-	(*SavedCalls_Command)(nil),     // 14: branchyard.cluster.SavedCalls.Command
-	(*api.RunSpec)(nil),            // 15: branchyard.v1.RunSpec
-	(*Mutation)(nil),               // 16: branchyard.cluster.Mutation
-	(*Dropped)(nil),                // 17: branchyard.cluster.Dropped
-	(*Entry)(nil),                  // 18: branchyard.cluster.Entry
-	(*Search)(nil),                 // 19: branchyard.cluster.Search
-	(*Output)(nil),                 // 20: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),     // 21: branchyard.v1.BranchConflict
-	(*api.OutputFrame)(nil),        // 22: branchyard.v1.OutputFrame
+	nil,                            // 12: branchyard.cluster.SavedBranch.DroppedByEntry
+	(*SavedSearch_OwnPath)(nil),    // 13: branchyard.cluster.SavedSearch.OwnPath
+	nil,                            // 14: branchyard.cluster.SavedCalls.ExtensionsEntry
+	(*SavedCalls_Command)(nil),     // 15: branchyard.cluster.SavedCalls.Command
+	(*api.RunSpec)(nil),            // 16: branchyard.v1.RunSpec
+	(*Mutation)(nil),               // 17: branchyard.cluster.Mutation
+	(*Dropped)(nil),                // 18: branchyard.cluster.Dropped
+	(*Entry)(nil),                  // 19: branchyard.cluster.Entry
+	(*Search)(nil),                 // 20: branchyard.cluster.Search
+	(*Output)(nil),                 // 21: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 22: branchyard.v1.BranchConflict
+	(*api.OutputFrame)(nil),        // 23: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
@@ -1880,34 +1931,36 @@ var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	8,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
 	9,  // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
 	1,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
-	15, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
+	16, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
 	11, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
 	1,  // 7: branchyard.cluster.SavedRepository.older:type_name -> branchyard.cluster.SavedRepository
 	4,  // 8: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
 	6,  // 9: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
-	16, // 10: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
+	17, // 10: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
 	7,  // 11: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	17, // 12: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
-	3,  // 13: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
-	8,  // 14: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
-	18, // 15: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	18, // 16: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	5,  // 17: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	19, // 18: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	12, // 19: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	8,  // 20: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	20, // 21: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	20, // 22: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	10, // 23: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	14, // 24: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	21, // 25: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	13, // 26: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	22, // 27: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 12: branchyard.cluster.SavedBranch.dropped_by:type_name -> branchyard.cluster.SavedBranch.DroppedByEntry
+	18, // 13: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
+	3,  // 14: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
+	8,  // 15: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
+	19, // 16: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	19, // 17: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	5,  // 18: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	20, // 19: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	13, // 20: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	8,  // 21: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	19, // 22: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
+	21, // 23: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	21, // 24: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	10, // 25: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	15, // 26: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	22, // 27: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	14, // 28: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	23, // 29: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }
@@ -1925,7 +1978,7 @@ func file_branchyard_cluster_saved_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_saved_proto_rawDesc), len(file_branchyard_cluster_saved_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
