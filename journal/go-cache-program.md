@@ -52,4 +52,4 @@ The last row compiles nothing but links again, since Go keeps executables only w
 - Judged from the source: the key of a cached test result leaves out a static library that the linker reads, and that of a cached `go vet` report leaves out headers.
 - A downloaded module that is pointed at the workspace's headers is still shared.
 
-[faults/branch/agents-share-a-cgo-package.sh](../faults/branch/agents-share-a-cgo-package.sh) is the test.
+[faults/branch/agents-share-a-cgo-package.sh](../faults/sandbox/agents-share-a-cgo-package.sh) is the test.

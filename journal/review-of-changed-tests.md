@@ -30,30 +30,30 @@ A verdict of "kept" rests on reading, unless it gives a result.
 | Tests that call `Resume` pass `nil` for `false` | **Kept.** Both mean that there are no scratch folders |
 | `TestAnImportThatWasAcceptedIsNeverRefused` | **Restored.** Its stalled imports use a client that never sends again, so a dropped one shows. That client has no pings, so a slow gateway does not break them. In either form the test needs 4 GiB: with 2, a gateway admits 16 transfers |
 | `TestARunLandsOrKeepsAllOfItsWork` | **Tightened.** Judging by the last branch alone fails 8 of 4,000 stories. In the three that were read, the run rightly kept an earlier branch. But the oracle added up what all branches had waived. Now one branch must explain every receipt |
-| `clients/unheard-conflict-commits` | **Kept.** `--foreground` only makes the set-up signal once. It still needs exit 5, and its assertions are the same |
+| `open-branches/unheard-conflict-commits` | **Kept.** `--foreground` only makes the set-up signal once. It still needs exit 5, and its assertions are the same |
 | `TestAFullCacheIsTrimmedForLaterCommandsOnly` | Its wait is **bounded** |
-| `rollout/apply-fails-on-an-old-worker`, `rollout/old-gateway-shows-half-of-kept-changes`, `bridge/folder-import-overwrites-the-winner`, `operator/lost-queue-shard-stops-every-run` | **As strict.** Each gained a case, and its earlier ones have the same steps and limits |
+| `upgrades/apply-fails-on-an-old-worker`, `upgrades/old-gateway-shows-half-of-kept-changes`, `imports/folder-import-overwrites-the-winner`, `operations/lost-queue-shard-stops-every-run` | **As strict.** Each gained a case, and its earlier ones have the same steps and limits |
 | The ledger's `queue` helper, `TestWhereAllWaitAlikeNoneFloods` and the load model | **As strict.** They no longer set `WaitingUs`, which neither this leader nor 0.4's reads |
 | Five cases of `TestSharesOutrankReservations` ask that parked commits land, not that their holder is killed | **Kept, and tightened.** The promise allows a kill only for a share, and no other tenant lands in them. They were looser about time: three waited up to 11.5 s, not 1.5. Two now allow a window and one tick, 10.25 s, and the third 1 s. Three did not say what became of the holder, and now ask that it is not killed. "A race for one file" now also asks that the holder is not passed |
 | `TestNoRunMayBeKilledForStoppingAFewCommits` | **Stricter.** It fails on the earlier audit |
 | `TestKnownSleepersThatNearlyFillTheMemoryKeepOutARunThatCannotBeRepeated` | **As strict.** Only its name changed, and its runs were never repeatable |
 | `searchtest.Versions` | **As strict.** It compiles a scan as stores do, and now passes on each file's version |
-| `operator/checked-review-import` | **As strict again.** Under `lines`, a second landing could be stopped by the merge and not by the marker. The added lines remove the change and require `already_done` of the import. The late `apply` has since been given the same check |
-| `branch/agents-share-a-cgo-package` | **As strict on answers.** Only `runtime/cgo` may now be compiled again, because it includes system headers |
-| `branch/check-misses-a-cgo-header` | **Stricter on answers:** the check must fail on the broken header. The demand for warmth went with checks' warm caches |
+| `imports/checked-review-import` | **As strict again.** Under `lines`, a second landing could be stopped by the merge and not by the marker. The added lines remove the change and require `already_done` of the import. The late `apply` has since been given the same check |
+| `sandbox/agents-share-a-cgo-package` | **As strict on answers.** Only `runtime/cgo` may now be compiled again, because it includes system headers |
+| `checks/check-misses-a-cgo-header` | **Stricter on answers:** the check must fail on the broken header. The demand for warmth went with checks' warm caches |
 | `lands_if_short` in faults/lib.sh | **Stricter.** The script's own delays no longer excuse a wait, and a run that is never seen parked fails |
 | `reservations/import-starves` | **Stricter, but narrower.** A repository must land at one command, not eight, with every rival's line. A plain folder, which the script first showed, is no longer asked to land: it ends in a conflict rather than overwrite. That is now a [known issue](bugs/folder-import-starves.md) |
-| `record/dropped-send-disowns-a-standing-receive` | **Rightly without** the demand that a branch from a snapshot be handed the send again. The conflict has printed that send to the caller |
+| `refresh/dropped-send-disowns-a-standing-receive` | **Rightly without** the demand that a branch from a snapshot be handed the send again. The conflict has printed that send to the caller |
 | `TestATreeThatAnotherProgramOpensIsARead` | **Kept.** It is stricter about reads: `ls-tree` prints directories' ids, so the old test asked for a bug. It is looser about needless conflicts: `du .git` is gone, and now conflicts with every commit, as `git count-objects` and `/usr/bin/git show HEAD:FILE` do. That guard is back, as an expected failure |
 | `TestSearchesPrintWhatTheRealProgramsDoOnTheMount` | **Kept.** It asked for an untracked file that git does not show. It expects the same output, and now has a file that must not show. No test had a hook's index, which [was wrong](bugs/grep-disturbs-a-running-git.md) |
 
 A tester of the fixes to stores read two more. `TestASmallStoreGetsTheShardsThatFit` is stricter than the expected failure that it replaces, since it asks for an exact layout, but it is told the true sizes.
-`store/slow-stores-waste-attempts` now varies the agents and not the store's speed. Its bound is the same, and it still fails.
+`storage/slow-stores-waste-attempts` now varies the agents and not the store's speed. Its bound is the same, and it still fails.
 
-A tester of the fixes to checks read three more. `rules/new-file-skips-rule-check` and `tenants/repeated-checks-go-wrong` only gained assertions.
-`tenants/check-passes-out-of-descriptors` keeps its first case as it was, and gained one.
+A tester of the fixes to checks read three more. `merging/new-file-skips-rule-check` and `checks/repeated-checks-go-wrong` only gained assertions.
+`checks/check-passes-out-of-descriptors` keeps its first case as it was, and gained one.
 
-Another tester read the later changes to `store/large-import-keeps-the-stores-full`, `store/large-run-keeps-the-stores-full`, `operator/checked-review-import`, `load/stopped-gateway-drops-uncopied-requests` and `TestSharesOutrankReservations`.
+Another tester read the later changes to `storage/large-import-keeps-the-stores-full`, `storage/large-run-keeps-the-stores-full`, `imports/checked-review-import`, `limits/stopped-gateway-drops-uncopied-requests` and `TestSharesOutrankReservations`.
 Each is **stricter**: it gained cases or checks, or waits less, and lost nothing. That tester made `TestOneLowStoreGivesShardsToThoseWithRoom` an expected failure with the same condition, since [its fix was undone](bugs/one-low-store-keeps-its-shards.md).
 
 A tester of the operator's tools read three more.
@@ -94,8 +94,8 @@ A tester of those fixes, a model that wrote none of them, judged these.
 | `TestATreeThatAnotherProgramOpensIsARead` | Its old assertions stand. `du -a .git` is back only as an expected failure, so the product is still worse there than release 0.4 |
 | `TestWhatGitShowsWithoutNamingItIsARead` | Stricter: one more read is required, and `git fetch` must make none |
 
-A developer who changed neither read two more. `operator/restored-snapshot-differs` now reads `.gitignore` first, so that its trigger is certain, and keeps its assertions.
+A developer who changed neither read two more. `backups/restored-snapshot-differs` now reads `.gitignore` first, so that its trigger is certain, and keeps its assertions.
 `TestKnownOneLowStoreKeepsItsShards` has the condition of the test that it was.
 
-`store/retain-fills-the-disk` failed once though the stores were freeing their space: it stopped waiting at the first low reading, and judged a second, taken while a store copied a segment. It now asks for two low readings in a row, a second apart, within the same 70 s.
-A model that wrote neither change judged that **as strict**. It judged `rollout/joined-worker-knows-only-old-sequencers` **slightly weaker**, since it waited 20 s for the worker to save the addresses before killing it. That wait is gone, and the README names the gap.
+`storage/retain-fills-the-disk` failed once though the stores were freeing their space: it stopped waiting at the first low reading, and judged a second, taken while a store copied a segment. It now asks for two low readings in a row, a second apart, within the same 70 s.
+A model that wrote neither change judged that **as strict**. It judged `operations/joined-worker-knows-only-old-sequencers` **slightly weaker**, since it waited 20 s for the worker to save the addresses before killing it. That wait is gone, and the README names the gap.

@@ -4,9 +4,8 @@
 # Breaks: docs/git.md, by which `commit` depends only on the files that the run has changed.
 # Cause (not traced): a blob is served as one of the files that have its content, as in stash-reads-untouched-files.sh.
 # CONTROL=1 gives the files different contents.
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land "echo hello > mine; echo hello${CONTROL:-} > shared"
 open_branch

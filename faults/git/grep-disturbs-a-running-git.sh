@@ -4,9 +4,8 @@
 # Breaks: docs/git.md, "/workspace is a clone of the trunk".
 # Cause (read): gitshim/search.go, `untracked`, opened the repository as a command does.
 # CONTROL=1 runs no search.
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'echo hello > mine; echo hello too > shared'
 search='git grep hello; git ls-files'; [ -z "${CONTROL:-}" ] || search=true

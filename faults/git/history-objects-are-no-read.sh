@@ -3,9 +3,8 @@
 # Breaks: X5, R7. CONTROL=1 leaves git to find its objects.
 # In `index` it takes the names from the index that the worker has made for git.
 # Other cases: index
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'mkdir plugins; echo a >plugins/a'
 objects=/workspace/.git/branchyard/objects/history; [ -z "${CONTROL:-}" ] || objects=

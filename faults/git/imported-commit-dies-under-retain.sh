@@ -4,9 +4,8 @@
 # Breaks: docs/git.md, `retain` only makes the dropped versions one commit.
 # Cause (read): gitrepo/directory.go, identify: a folder that is as it was imported has its true id, and is then served from the workspace at that version.
 # CONTROL=1 first uses git after the collection.
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 must git init project; mkdir project/src; echo one >project/src/file; commit project first; must by import project
 land 'echo two >> src/file'

@@ -2,9 +2,8 @@
 # Git in a run must tell what will land. It showed no file at a submodule's path, and took `--skip-worktree` without keeping the change back.
 # An index of version 4 stopped every later command.
 # Other cases: skip version
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 must git init sub; echo 1 >sub/f; commit sub first
 long=$(printf %0200d 0)

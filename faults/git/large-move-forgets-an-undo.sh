@@ -4,9 +4,8 @@
 # Breaks: docs/git.md, "If git gets there some other way, as /usr/bin/git, a library or a patch can, the run ends aborted".
 # CONTROL=1 keeps .git small.
 # Other cases: mended
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 2
 land 'echo base >util'
 open_branch

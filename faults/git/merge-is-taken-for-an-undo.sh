@@ -7,9 +7,8 @@
 # `unasked`, `backwards`, `elsewhere` and `unnamed` are the controls: they have what must still be refused.
 # Other cases: unasked patch worktree backwards elsewhere unnamed
 # shellcheck disable=SC2016 # the sandbox's shell expands these
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 # act BEFORE AFTER RIVAL...
 act() {

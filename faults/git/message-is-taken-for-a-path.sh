@@ -3,9 +3,8 @@
 # A path that follows the message is still a read.
 # Breaks: docs/git.md, the table of what each command depends on.
 # CONTROL=1 has the rival edit another file.
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'echo one > mine; echo two > test; echo three > other'
 file=./test; [ -z "${CONTROL:-}" ] || file=other

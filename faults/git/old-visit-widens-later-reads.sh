@@ -4,9 +4,8 @@
 # Cause: gitrepo/compared.go remembered the visit for good, and took the mended file for one that HEAD had left in the past.
 # In `edit` it changes the file during the visit, which looks like a soft reset. CONTROL=1 makes no visit.
 # Other cases: edit
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'mkdir lib other; echo good >lib/f; echo 1 >other/f'
 land 'echo bad >lib/f'

@@ -2,9 +2,8 @@
 # The history of a live run is shortened when `retain` collects its older versions. The run's own commit, stash and staged change must outlast that.
 # versions below the one that the run holds back from collection.
 # Repeats: 5 of 5. CONTROL=1 has the branch first use git after the collection.
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'mkdir app lib; echo base > app/main; echo base > lib/util'
 for i in 1 2 3; do land "echo $i >> app/main"; done

@@ -5,9 +5,8 @@
 # Cause (read): gitrepo/move.go. leftBehind takes the tree of untracked files for an old state of the workspace, and movedRefs lacks am's mark.
 # Repeats: 3 of 3. CONTROL=1 has no other run commit.
 # Other cases: am
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'echo base | tee a b >theirs'
 open_branch

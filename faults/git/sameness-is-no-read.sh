@@ -6,9 +6,8 @@
 # Repeats: 2 of 2 each. CONTROL=1 asks with a plain `git diff v1`.
 # Other cases: dirs reset stdin real
 # shellcheck disable=SC2016 # the sandbox's shell expands these
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 mkdir -p p/api; echo one >p/api/schema; echo x >p/readme; must git init p; commit p first; must git -C p tag v1
 echo y >p/readme; commit p second; must by import p

@@ -4,9 +4,8 @@
 # Breaks: docs/git.md, "If git gets there some other way, as /usr/bin/git, a library or a patch can, the run ends aborted".
 # CONTROL=1 takes no snapshot.
 # shellcheck disable=SC2016 # the sandbox's shell expands these
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 for pair in 'git diff $base|git apply -R' 'git archive $base|tar x'; do
 	land 'echo base >util'

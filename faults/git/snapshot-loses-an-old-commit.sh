@@ -5,9 +5,8 @@
 # Cause (read): gitrepo/saved.go saves the trunk's commits, and not the chains of gitrepo/older.go.
 # CONTROL=1 takes no snapshot.
 # shellcheck disable=SC2016 # the sandbox's shell expands these
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'echo bug > parser.c'
 seq 1030 | timeout 120 xargs -P 8 -I{} "$BY" counter add filler 1 >/dev/null || exit 2

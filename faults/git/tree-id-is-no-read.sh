@@ -2,9 +2,8 @@
 # An agent records the id of a tree, which stands for every file under it. A rival then changes one, and the run commits the old id.
 # Breaks: B10, S1. CONTROL=1 asks with `git rev-parse`.
 # Other cases: format written alias hook
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 land 'mkdir api; echo one >api/schema'
 case ${CONTROL:+control}${CASE:-} in

@@ -4,9 +4,8 @@
 # Breaks: docs/git.md, "going back to anything from before the move is refused if that would undo another run's change".
 # Other cases: asked
 # shellcheck disable=SC2016 # the sandbox's shell expands these
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/helpers.sh"
+. "$LIB/git.sh"
 up
 act() {
 	land 'rm -rf lib; mkdir lib; echo first >lib/util'

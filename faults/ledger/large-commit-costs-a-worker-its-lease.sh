@@ -6,14 +6,13 @@
 # Cause (read): cluster/leaderclient/heartbeat.go, beatOnce, uses the connection of the commits, whose outbox (cluster/rpc/outbox.go) is first in, first out.
 #   The leader renews a lease only at a heartbeat. The fix of large-commit-topples-leaders covers only Raft's heartbeats.
 # Repeats: 3 of 3. CONTROL=1 commits the same bytes over the same link, in seven runs.
-HERE=$(cd "$(dirname "$0")" && pwd)
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib.sh"
 up
 must by tenant set red
 must by node stop worker-1
 cp "$BRANCHYARD_DIR"/nodes/{worker,sequencer}-1.json .
-python3 "$HERE/slowlinks.py" "${MBIT:-10}" worker-1.json sequencer-1.json >link.log 2>&1 &
+python3 "$LIB/slowlinks.py" "${MBIT:-10}" worker-1.json sequencer-1.json >link.log 2>&1 &
 export MOCK=$!
 for _ in $(seq 100); do grep -q ready link.log && break; sleep 0.1; done
 "$BY" serve --config "$T/worker-1.json" --data "$BRANCHYARD_DIR/data/worker-1" >worker.log 2>&1 &

@@ -11,7 +11,6 @@ if [ -z "${ROUND:-}" ]; then # about one cluster in five never shows it, for a r
 	for round in 1 2 3 4 5; do ROUND=$round "$0" || exit; done
 	exit 0
 fi
-HERE=$(realpath "$(dirname "$0")")
 . "$(dirname "$0")/../lib.sh"
 declare -A pid
 paused=
@@ -23,7 +22,7 @@ all_up() { by status --json 2>/dev/null | python3 -c "import json, sys; sys.exit
 must by up --sequencers 3 --stores 1 --gateways 1 --workers 2
 must by tenant set default --allow-apply
 for n in 1 2 3; do must by node stop sequencer-$n; cp "$BRANCHYARD_DIR/nodes/sequencer-$n.json" .; done
-python3 "$HERE/heldlinks.py" sequencer-?.json >links.log 2>&1 &
+python3 "$LIB/heldlinks.py" sequencer-?.json >links.log 2>&1 &
 MOCK=$!
 await 'grep -q ready links.log'
 for n in 1 2 3; do

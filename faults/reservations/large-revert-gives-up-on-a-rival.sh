@@ -11,7 +11,6 @@
 # Other cases: merge
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib.sh"
-await() { for _ in $(seq 400); do "$@" && return; sleep 0.1; done; echo "SETUP FAILED: never saw: $*"; exit 2; }
 up
 land 'echo start > NEWS'
 printf '[[merge]]\npath = "NEWS"\nrule = "append"\n' >policy.toml
@@ -26,14 +25,14 @@ must by branch exec holder -- branchyard counter get fixes
 what=(--all-of red --since 1); [ "${CASE:-}" != merge ] || what=(bad)
 must by revert --detach --id undo "${what[@]}"
 parked() { by reservations | grep -Eq '^undo +[a-z]+ +parked'; }
-await parked
+await 40 parked
 if [ "${CASE:-}" = merge ]; then
 	must by branch exec holder -- branchyard append NEWS good
 	timeout 20 "$BY" branch commit holder
 else
 	must by run --tenant red --detach --id late -- branchyard counter add other 1
 	settled() { by reservations | grep -Eq '^late +red +parked' || [ "$(by counter get other)" = 1 ]; }
-	await settled
+	await 40 settled
 fi
 by branch close holder >/dev/null 2>&1
 

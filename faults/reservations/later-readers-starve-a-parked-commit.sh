@@ -7,7 +7,6 @@
 # Repeats: 3 of 3. CONTROL=1 has the readers reserve nothing after the first.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib.sh"
-await() { for _ in $(seq 400); do "$@" && return; sleep 0.1; done; echo "SETUP FAILED: never saw: $*"; exit 2; }
 up
 land 'echo 1 > config'
 must by tenant set red
@@ -17,7 +16,7 @@ reader() {
 	must by run --tenant red --detach --id "$id" "$@" -- sh -ec "cat config; echo read; sleep 3; echo done > $id"
 }
 reader 0 --reserve reader0
-await has_read reader0
+await 40 has_read reader0
 must by run --detach --id writer -- sh -c 'echo 2 > config'
 for n in $(seq 40); do
 	if [ -n "${CONTROL:-}" ]; then reader "$n"; else reader "$n" --reserve "reader$n"; fi

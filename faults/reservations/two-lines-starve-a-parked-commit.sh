@@ -7,7 +7,6 @@
 # Repeats: 3 of 3. CONTROL=1 has it put only a.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib.sh"
-await() { for _ in $(seq 400); do "$@" && return; sleep 0.1; done; echo "SETUP FAILED: never saw: $*"; exit 2; }
 up
 must by context put a 0
 must by context put b 0
@@ -21,7 +20,7 @@ rival() {
 touch going
 for _ in 1 2 3 4; do rival a 0.7 & rival b 1.1 & done
 busy() { [ "$(by context get b)" -ge 6 ]; }
-await busy
+await 40 busy
 keys='a b'; [ -z "${CONTROL:-}" ] || keys=a
 timeout 40 "$BY" run --id reset -- sh -ec "for key in $keys; do branchyard context put \$key 1000; done" & pid=$!
 for _ in $(seq 35); do [ -z "$(running $pid)" ] || sleep 1; done

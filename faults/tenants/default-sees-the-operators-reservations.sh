@@ -4,9 +4,8 @@
 # Breaks: docs/tenants.md, "names of keys only for its own", and the operator's imports "are not `default`'s".
 # Cause (read): internal/gateway/runs.go, ListReservations, asks for the run's tenant, and not its owner.
 # Repeats: 2 of 2. CONTROL=1 asks as another tenant.
-HERE=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/../bridge/helpers.sh"
+. "$LIB/imports.sh"
 up
 must by tenant set red
 if [ -n "${CONTROL:-}" ]; then tenant blue; else tenant default; fi

@@ -4,4 +4,4 @@
 - **How it showed.** Allowing a host replaced the image's `JAVA_TOOL_OPTIONS`.
 - **Cause.** That of [proxy-drops-an-images-java-options](proxy-drops-an-images-java-options.md).
 - **Fix.** The same.
-- **Test.** [faults/use/allowed-host-drops-images-java-options.sh](../../faults/use/allowed-host-drops-images-java-options.sh).
+- **Test.** [faults/use/allowed-host-drops-images-java-options.sh](../../faults/images/allowed-host-drops-images-java-options.sh).

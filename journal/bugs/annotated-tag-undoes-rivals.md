@@ -8,4 +8,4 @@
 
 **Fix.** A move writes a new tag object for the moved commit. Whatever stays behind is judged by what it peels to: see [the design](../git-undoes-no-rival.md).
 
-**Test.** `faults/run admitted/annotated-tag-undoes-rivals`, and `TestRandomGitCommandsUndoNoRival`.
+**Test.** `faults/run git/annotated-tag-undoes-rivals`, and `TestRandomGitCommandsUndoNoRival`.

@@ -4,4 +4,4 @@
 - **How it showed.** A full path made `workspace/NEWS`.
 - **Cause.** The working directory was ignored.
 - **Fix.** The path is resolved as other programs would.
-- **Test.** [faults/branch/append-lands-in-another-file.sh](../../faults/branch/append-lands-in-another-file.sh), which fails at 9887434.
+- **Test.** [faults/branch/append-lands-in-another-file.sh](../../faults/agents/append-lands-in-another-file.sh), which fails at 9887434.

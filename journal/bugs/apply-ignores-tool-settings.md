@@ -4,6 +4,6 @@
 - **How it showed.** One run dropped `legacy-peer-deps` from `.npmrc`. A dry run that needed it was applied, and npm refused the result.
 - **Cause.** Only manifests and lockfiles counted as a project's files.
 - **Fix.** So do the tools' files of settings.
-- **Test.** [faults/lockfiles/apply-ignores-tool-settings.sh](../../faults/lockfiles/apply-ignores-tool-settings.sh).
+- **Test.** [faults/lockfiles/apply-ignores-tool-settings.sh](../../faults/merging/apply-ignores-tool-settings.sh).
 
 `go.work` is left out, since it belongs to no one module.

@@ -4,4 +4,4 @@
 - **How it showed.** Two files that did not agree both landed.
 - **Cause.** Each lockfile answered for itself.
 - **Fix.** Sides that change different lockfiles of one project conflict.
-- **Test.** [faults/lockfiles/apply-splits-requirements.sh](../../faults/lockfiles/apply-splits-requirements.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/apply-splits-requirements.sh](../../faults/merging/apply-splits-requirements.sh), which fails at 9887434.

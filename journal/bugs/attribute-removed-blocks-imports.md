@@ -4,4 +4,4 @@
 - **How it showed.** Exporting and rebasing did not help.
 - **Cause.** The import cleaned by today's attributes, and the export had by those of its day.
 - **Fix.** A file that is unchanged since the base export is that export's blob.
-- **Test.** [faults/git/attribute-removed-blocks-imports.sh](../../faults/git/attribute-removed-blocks-imports.sh), which fails at 9887434.
+- **Test.** [faults/git/attribute-removed-blocks-imports.sh](../../faults/imports/attribute-removed-blocks-imports.sh), which fails at 9887434.

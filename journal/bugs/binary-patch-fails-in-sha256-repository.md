@@ -4,4 +4,4 @@
 - **How it showed.** `git apply` refused it.
 - **Cause.** Git checks a binary patch against its ids, which were always SHA-1.
 - **Fix.** `diff` cannot know where its output goes, so it writes an `index` line for each hash. Git skips one whose ids are too long, and otherwise takes the last. Other programs that apply patches were not tried.
-- **Test.** [faults/tools/binary-patch-fails-in-sha256-repository.sh](../../faults/tools/binary-patch-fails-in-sha256-repository.sh), and `TestGitAppliesAPatchWhoseLineEndingsWereCleaned`.
+- **Test.** [faults/tools/binary-patch-fails-in-sha256-repository.sh](../../faults/imports/binary-patch-fails-in-sha256-repository.sh), and `TestGitAppliesAPatchWhoseLineEndingsWereCleaned`.

@@ -8,6 +8,6 @@
 
 **Fix.** The automount is gone, and those calls are not held. Every sandbox has its volume from the start. That page has what this costs: 2,000 new sandboxes took 5.9 s, against 4.5 s.
 
-**Test.** `admitted/bind-fails-with-eintr`. `TestACommandThatWritesNoTemporaryFileGetsNoVolume` went with the automount. `TestFoldersThatGotNoVolumeFailTheirCommand` now expects its error when the folders are made.
+**Test.** `sandbox/bind-fails-with-eintr`. `TestACommandThatWritesNoTemporaryFileGetsNoVolume` went with the automount. `TestFoldersThatGotNoVolumeFailTheirCommand` now expects its error when the folders are made.
 
 **What is left.** `sendmsg` and `fallocate`, whose manuals list `EINTR`, are still held. So is `landlock_create_ruleset` now, for [the search of deleted files](innocent-run-killed-for-space.md).

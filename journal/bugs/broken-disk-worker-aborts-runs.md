@@ -4,6 +4,6 @@
 - **How it showed.** It had no inodes, or was read-only.
 - **Cause.** Only free bytes were measured.
 - **Fix.** It also checks inodes and tries a change each second, and takes no runs if that fails.
-- **Test.** [faults/workers/broken-disk-worker-aborts-runs.sh](../../faults/workers/broken-disk-worker-aborts-runs.sh), which fails at 9887434.
+- **Test.** [faults/workers/broken-disk-worker-aborts-runs.sh](../../faults/operations/broken-disk-worker-aborts-runs.sh), which fails at 9887434.
 
 Asking `access` was not enough: after an error, ext4 refuses writes without saying that it is read-only.

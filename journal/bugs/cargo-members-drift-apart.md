@@ -4,4 +4,4 @@
 - **How it showed.** Cargo could not load it.
 - **Cause.** Removing a feature or shared dependency was judged within one file.
 - **Fix.** Such a removal reaches the whole project.
-- **Test.** [faults/lockfiles/cargo-members-drift-apart.sh](../../faults/lockfiles/cargo-members-drift-apart.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/cargo-members-drift-apart.sh](../../faults/merging/cargo-members-drift-apart.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** Each side loaded by itself.
 - **Cause.** The list of unsafe keys was incomplete.
 - **Fix.** The list is turned round: only keys that are known to be independent merge.
-- **Test.** [faults/rules/cargo-refuses-merged-manifest.sh](../../faults/rules/cargo-refuses-merged-manifest.sh), which fails at 9887434.
+- **Test.** [faults/rules/cargo-refuses-merged-manifest.sh](../../faults/merging/cargo-refuses-merged-manifest.sh), which fails at 9887434.

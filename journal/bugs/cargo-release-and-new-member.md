@@ -4,4 +4,4 @@
 - **How it showed.** The member was locked at the old version.
 - **Cause.** The workspace's version was an ordinary key.
 - **Fix.** It is a setting.
-- **Test.** [faults/lockfiles/cargo-release-and-new-member.sh](../../faults/lockfiles/cargo-release-and-new-member.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/cargo-release-and-new-member.sh](../../faults/merging/cargo-release-and-new-member.sh), which fails at 9887434.

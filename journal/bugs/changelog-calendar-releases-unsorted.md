@@ -4,4 +4,4 @@
 - **How it showed.** 24.04 could land above 24.07.
 - **Cause.** They are not valid semantic versions, so all got one rank.
 - **Fix.** The zeros are dropped first.
-- **Test.** [faults/rules/changelog-calendar-releases-unsorted.sh](../../faults/rules/changelog-calendar-releases-unsorted.sh), which fails without the fix.
+- **Test.** [faults/rules/changelog-calendar-releases-unsorted.sh](../../faults/merging/changelog-calendar-releases-unsorted.sh), which fails without the fix.

@@ -4,4 +4,4 @@
 - **How it showed.** The list read 1, 3, 2.
 - **Cause.** It was a removal, and an insertion at the removal's end.
 - **Fix.** It is one splice.
-- **Test.** [faults/rules/changelog-edited-item-moves.sh](../../faults/rules/changelog-edited-item-moves.sh), which fails at 9887434.
+- **Test.** [faults/rules/changelog-edited-item-moves.sh](../../faults/merging/changelog-edited-item-moves.sh), which fails at 9887434.

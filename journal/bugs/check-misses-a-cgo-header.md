@@ -12,4 +12,4 @@
   Starting cold when a changed file goes unread would miss a header that another package does read.
 - **What is left.** A downloaded module that is pointed at the workspace's headers, and takes only macros from them.
   Agents were [kept apart later](../go-cache-program.md).
-- **Test.** [faults/branch/check-misses-a-cgo-header.sh](../../faults/branch/check-misses-a-cgo-header.sh), which fails at 6771f1d.
+- **Test.** [faults/branch/check-misses-a-cgo-header.sh](../../faults/checks/check-misses-a-cgo-header.sh), which fails at 6771f1d.

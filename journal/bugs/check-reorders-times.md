@@ -6,4 +6,4 @@
 - **How it showed.** `make -q` passed on a stale output.
 - **Cause.** Copying changes to the check's branch stamped them anew.
 - **Fix.** Their times are kept through checks and renames, and `apply` writes in their order.
-- **Test.** [faults/branch/check-reorders-times.sh](../../faults/branch/check-reorders-times.sh), which fails at 9887434.
+- **Test.** [faults/branch/check-reorders-times.sh](../../faults/times/check-reorders-times.sh), which fails at 9887434.

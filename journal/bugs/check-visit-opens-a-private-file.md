@@ -8,4 +8,4 @@
 
 **Fix.** In a check it takes those of the run's own commit first.
 
-**Test.** `faults/run crossings/check-visit-opens-a-private-file`.
+**Test.** `faults/run checks/check-visit-opens-a-private-file`.

@@ -4,4 +4,4 @@
 - **How it showed.** After `chmod 200`, the check `! git grep FIXME` passed a file that it refuses in a clone.
 - **Cause.** A check saw the workspace's modes, of which git keeps only the bit for running.
 - **Fix.** A check's mount shows every file as readable and writable by its owner, until the check itself sets a mode. The mode that lands is still the agent's.
-- **Test.** [faults/tools/chmod-hides-a-file-from-the-check.sh](../../faults/tools/chmod-hides-a-file-from-the-check.sh).
+- **Test.** [faults/tools/chmod-hides-a-file-from-the-check.sh](../../faults/checks/chmod-hides-a-file-from-the-check.sh).

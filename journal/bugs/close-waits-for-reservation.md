@@ -4,4 +4,4 @@
 - **How it showed.** It returned once the holder had ended.
 - **Cause.** Only a supervisor read the flag.
 - **Fix.** With none yet, closing ends the run.
-- **Test.** [faults/clients/close-waits-for-reservation.sh](../../faults/clients/close-waits-for-reservation.sh), which fails at 9887434.
+- **Test.** [faults/clients/close-waits-for-reservation.sh](../../faults/open-branches/close-waits-for-reservation.sh), which fails at 9887434.

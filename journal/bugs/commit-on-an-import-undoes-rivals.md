@@ -8,4 +8,4 @@
 
 **Fix.** A directory is listed at the head only once its trunk has all its commits.
 
-**Test.** `faults/run crossings/commit-on-an-import-undoes-rivals`.
+**Test.** `faults/run git/commit-on-an-import-undoes-rivals`.

@@ -8,7 +8,7 @@
 
 **Fix.** A comparison of the present with an older commit, and a directory's printed id, are each one search whose result has every file's version. It uses no quota of reads. Two sides that both have the newest commit, as in `git diff origin/main`, need none.
 
-**Test.** `faults/run admitted/comparison-misses-a-rival`, and `TestWhatGitShowsWithoutNamingItIsARead`.
+**Test.** `faults/run git/comparison-misses-a-rival`, and `TestWhatGitShowsWithoutNamingItIsARead`.
 
 **Cost.** `git diff HEAD~1` with no path, and `git ls-tree HEAD`, now conflict with any commit. That is more than the set of differing paths needs, but a search cannot hold that set. A store of 0.4 refuses the search, so stores must be upgraded before workers, as the changelog says.
 

@@ -17,4 +17,4 @@ Reading the eviction showed another mistake, which only a unit test has repeated
 The larger room has no margin of its own, but confined sandboxes are evicted first. Beside the same receiver, 44 runs that asked for 300 MiB outgrew it, alone or two at once, and the receiver lived.
 A sender that needs more than that room still waits for its receiver, since both do not fit. So, by the code, does one whose only tentative attempt was evicted for others' growth.
 
-**Tests.** `shares/confined-sender-waits-for-its-receiver` has a case for each. `TestATentativeAttemptMayTakeAllThatCostsNoEviction`, `TestASenderThatComesBackWithReservationsIsNotKeptOut` and `TestWhoIsEvicted` fail without the fixes.
+**Tests.** `tenants/confined-sender-waits-for-its-receiver` has a case for each. `TestATentativeAttemptMayTakeAllThatCostsNoEviction`, `TestASenderThatComesBackWithReservationsIsNotKeptOut` and `TestWhoIsEvicted` fail without the fixes.

@@ -4,4 +4,4 @@
 - **How it showed.** It made the parent of its read prefix a submodule.
 - **Cause.** Changing a note needed only the rights to see and to write its path.
 - **Fix.** It needs the right to read it too, as for a file. Such a tenant's imports keep their notes private.
-- **Test.** [faults/tenants/confined-tenant-blanks-others-files-in-git.sh](../../faults/tenants/confined-tenant-blanks-others-files-in-git.sh).
+- **Test.** [faults/tenants/confined-tenant-blanks-others-files-in-git.sh](../../faults/git/confined-tenant-blanks-others-files-in-git.sh).

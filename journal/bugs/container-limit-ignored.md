@@ -4,4 +4,4 @@
 - **How it showed.** The kernel killed it.
 - **Cause.** With no cgroups of its own it sized itself by the machine.
 - **Fix.** It uses the limit above it.
-- **Test.** [faults/workers/container-limit-ignored.sh](../../faults/workers/container-limit-ignored.sh), which fails at 9887434.
+- **Test.** [faults/workers/container-limit-ignored.sh](../../faults/sandbox/container-limit-ignored.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** After a typed `remove` and `write`, a write to the old descriptor landed in the new file.
 - **Cause.** The inode kept its name.
 - **Fix.** It loses the name when the file goes.
-- **Test.** [faults/branch/descriptor-leads-to-next-file.sh](../../faults/branch/descriptor-leads-to-next-file.sh), which fails without the fix.
+- **Test.** [faults/branch/descriptor-leads-to-next-file.sh](../../faults/sandbox/descriptor-leads-to-next-file.sh), which fails without the fix.

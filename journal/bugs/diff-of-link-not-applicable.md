@@ -4,4 +4,4 @@
 - **How it showed.** A file had become a link.
 - **Cause.** That was printed as a change of mode.
 - **Fix.** It is a deletion and a creation.
-- **Test.** [faults/apply/diff-of-link-not-applicable.sh](../../faults/apply/diff-of-link-not-applicable.sh), which fails at 9887434.
+- **Test.** [faults/apply/diff-of-link-not-applicable.sh](../../faults/commands/diff-of-link-not-applicable.sh), which fails at 9887434.

@@ -5,4 +5,4 @@
 - **Cause.** That fix runs the agent again. Other runs count an abort for it and come to reserve the file, but a dry run counts and reserves nothing.
 - **Fix.** These reruns share the bound of those for unread messages: five, or none once `--max-attempts` is used up. Then the run aborts with the reason `limit`, and names the file.
 - **Cost.** Such a dry run, or `--auto-apply`, now fails. Before either fix it went on with the changed program.
-- **Test.** [faults/mount/dry-run-is-rerun-for-ever.sh](../../faults/mount/dry-run-is-rerun-for-ever.sh). Both cases fail without the fix.
+- **Test.** [faults/mount/dry-run-is-rerun-for-ever.sh](../../faults/refresh/dry-run-is-rerun-for-ever.sh). Both cases fail without the fix.

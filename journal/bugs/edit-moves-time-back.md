@@ -6,4 +6,4 @@
 - **How it showed.** It went back by eight seconds.
 - **Cause.** Edits carried no time.
 - **Fix.** They carry the one that a replacement would.
-- **Test.** [faults/branch/edit-moves-time-back.sh](../../faults/branch/edit-moves-time-back.sh), which fails at 9887434.
+- **Test.** [faults/branch/edit-moves-time-back.sh](../../faults/times/edit-moves-time-back.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** That looked like the command's own death.
 - **Cause.** A command with no exit code was given that of a kill.
 - **Fix.** The call waits for the receipt or the new sandbox, and fails.
-- **Test.** [faults/clients/exec-137-when-branch-ends.sh](../../faults/clients/exec-137-when-branch-ends.sh), which fails at 9887434.
+- **Test.** [faults/clients/exec-137-when-branch-ends.sh](../../faults/open-branches/exec-137-when-branch-ends.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** It said that it had added nothing.
 - **Cause.** An empty page was taken for nothing new.
 - **Fix.** It is an error.
-- **Test.** [faults/git/export-at-collected-exits-0.sh](../../faults/git/export-at-collected-exits-0.sh), which fails at 9887434.
+- **Test.** [faults/git/export-at-collected-exits-0.sh](../../faults/imports/export-at-collected-exits-0.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** After a token's prefixes were widened, the new files never arrived.
 - **Cause.** A tip that this repository had written was trusted, whoever wrote it.
 - **Fix.** Tips are recorded with their view, and a branch with other files is refused.
-- **Test.** [faults/git/export-skips-for-good.sh](../../faults/git/export-skips-for-good.sh), which fails at 9887434.
+- **Test.** [faults/git/export-skips-for-good.sh](../../faults/imports/export-skips-for-good.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** Uncommitted work went with it.
 - **Cause.** Git does not refuse to replace one with a link.
 - **Fix.** The export refuses first.
-- **Test.** [faults/git/export-wipes-submodule.sh](../../faults/git/export-wipes-submodule.sh), which fails at 9887434.
+- **Test.** [faults/git/export-wipes-submodule.sh](../../faults/imports/export-wipes-submodule.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** The next `git status` ran the tenant's command.
 - **Cause.** Imports took `.git`, and exports wrote it.
 - **Fix.** Imports refuse it, except a restore, and exports skip it in any case of letters.
-- **Test.** [faults/tenants/export-writes-dot-git.sh](../../faults/tenants/export-writes-dot-git.sh), which fails at 9887434.
+- **Test.** [faults/tenants/export-writes-dot-git.sh](../../faults/imports/export-writes-dot-git.sh), which fails at 9887434.

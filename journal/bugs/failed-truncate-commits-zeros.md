@@ -4,4 +4,4 @@
 - **How it showed.** `ftruncate` failed with `ENOSPC`, the agent still saw six bytes, and 70 MB were committed.
 - **Cause.** The buffer grew block by block, and kept what it had when a write failed.
 - **Fix.** A failed resize or write cuts the buffer back to its former size.
-- **Test.** [faults/workers/failed-truncate-commits-zeros.sh](../../faults/workers/failed-truncate-commits-zeros.sh), which fails at 9887434.
+- **Test.** [faults/workers/failed-truncate-commits-zeros.sh](../../faults/sandbox/failed-truncate-commits-zeros.sh), which fails at 9887434.

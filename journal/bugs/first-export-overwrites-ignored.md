@@ -4,4 +4,4 @@
 - **How it showed.** A user's `.env` was replaced.
 - **Cause.** On a branch with no commit, `git merge` does not protect ignored files.
 - **Fix.** The export looks for anything in the way first.
-- **Test.** [faults/git/first-export-overwrites-ignored.sh](../../faults/git/first-export-overwrites-ignored.sh), which fails at 9887434.
+- **Test.** [faults/git/first-export-overwrites-ignored.sh](../../faults/imports/first-export-overwrites-ignored.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** `uv lock --locked` refused it.
 - **Cause.** Creating a file did not make the run's other reads strict.
 - **Fix.** It does.
-- **Test.** [faults/lockfiles/first-lockfile-is-stale.sh](../../faults/lockfiles/first-lockfile-is-stale.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/first-lockfile-is-stale.sh](../../faults/merging/first-lockfile-is-stale.sh), which fails at 9887434.

@@ -4,7 +4,7 @@
 - **How it showed.** It exited 0, and the winner's edit and new file were gone.
 - **Cause.** After a loss the client compared the folder with the new head, so the winner's changes became differences to remove.
 - **Fix.** A folder is compared once. If it loses, it ends in a conflict.
-- **Test.** [faults/bridge/folder-import-overwrites-the-winner.sh](../../faults/bridge/folder-import-overwrites-the-winner.sh), and `TestAFolderImportLeavesTheCommitThatItLostTo`.
+- **Test.** [faults/bridge/folder-import-overwrites-the-winner.sh](../../faults/imports/folder-import-overwrites-the-winner.sh), and `TestAFolderImportLeavesTheCommitThatItLostTo`.
 
 This costs the promise that a folder lands beside a file that never stops changing. Reserving from the start would not keep it, since a commit can land while the import waits for its holds, and it would park every writer meanwhile.
 

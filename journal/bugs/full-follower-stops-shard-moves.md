@@ -4,4 +4,4 @@
 - **How it showed.** The new store waited at its position.
 - **Cause.** Stores left a sequencer only when reads starved.
 - **Fix.** They leave one that is behind the leader.
-- **Test.** [faults/disks/full-follower-stops-shard-moves.sh](../../faults/disks/full-follower-stops-shard-moves.sh), which fails at 9887434.
+- **Test.** [faults/disks/full-follower-stops-shard-moves.sh](../../faults/storage/full-follower-stops-shard-moves.sh), which fails at 9887434.

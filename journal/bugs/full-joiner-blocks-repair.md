@@ -4,4 +4,4 @@
 - **How it showed.** Four shards stayed at two replicas.
 - **Cause.** A joiner was given up only if it was dead or draining.
 - **Fix.** One whose disk is low is too.
-- **Test.** [faults/store/full-joiner-blocks-repair.sh](../../faults/store/full-joiner-blocks-repair.sh), which fails at 9887434.
+- **Test.** [faults/store/full-joiner-blocks-repair.sh](../../faults/storage/full-joiner-blocks-repair.sh), which fails at 9887434.

@@ -9,4 +9,4 @@
 **Fix.** Once sandboxes hold a quarter of what is free, all three are trimmed to a part of what is free. That is repeated whenever it falls by a quarter, and before any eviction.
 To trim only then would be late, since a program fills memory faster than the kernel frees names. A worker that is short of memory has colder caches as a result.
 
-**Test.** `load/idle-sandboxes-evict-a-lone-run`, `TestWhoIsEvicted`.
+**Test.** `limits/idle-sandboxes-evict-a-lone-run`, `TestWhoIsEvicted`.

@@ -4,4 +4,4 @@
 - **How it showed.** A plain first layer under a compressed one gave "unexpected EOF". A tester of ordinary use found it too.
 - **Cause.** go-containerregistry judges all of an archive's layers by the first.
 - **Fix.** Each layer is decompressed by its own first bytes.
-- **Test.** [faults/contracts/image-with-mixed-layers-is-refused.sh](../../faults/contracts/image-with-mixed-layers-is-refused.sh).
+- **Test.** [faults/contracts/image-with-mixed-layers-is-refused.sh](../../faults/images/image-with-mixed-layers-is-refused.sh).

@@ -4,4 +4,4 @@
 - **How it showed.** A deleted file came back.
 - **Cause.** The git tree was filtered by the tenant's rights and the listing was not, so a true export looked foreign.
 - **Fix.** Both are filtered alike.
-- **Test.** [faults/git/import-as-tenant-forgets-exports.sh](../../faults/git/import-as-tenant-forgets-exports.sh), which fails at 9887434.
+- **Test.** [faults/git/import-as-tenant-forgets-exports.sh](../../faults/imports/import-as-tenant-forgets-exports.sh), which fails at 9887434.

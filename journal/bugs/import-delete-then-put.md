@@ -4,4 +4,4 @@
 - **How it showed.** It committed, with the file gone.
 - **Cause.** The gateway dropped the unchanged put before the leader looked for repeats.
 - **Fix.** The gateway refuses a path that it has had already.
-- **Test.** [faults/clients/import-delete-then-put.sh](../../faults/clients/import-delete-then-put.sh), which fails at 9887434.
+- **Test.** [faults/clients/import-delete-then-put.sh](../../faults/imports/import-delete-then-put.sh), which fails at 9887434.

@@ -8,4 +8,4 @@
 
 **Fix.** The client adds each path that it could not merge. Those past the first 32 come without the run that changed them.
 
-**Test.** `faults/run bridge/import-names-some-conflicts`.
+**Test.** `faults/run imports/import-names-some-conflicts`.

@@ -4,4 +4,4 @@
 - **How it showed.** The first reply had been lost.
 - **Cause.** Only the receipt was returned.
 - **Fix.** The counts come from the commit.
-- **Test.** [faults/clients/import-reports-nothing.sh](../../faults/clients/import-reports-nothing.sh), which fails at 9887434.
+- **Test.** [faults/clients/import-reports-nothing.sh](../../faults/imports/import-reports-nothing.sh), which fails at 9887434.

@@ -3,7 +3,7 @@
 - **How it showed.** A file that fails its rule's check landed through an import, a `revert`, an `apply` with no `--check`, or `append` from outside a run.
 - **Cause.** Whatever started no program could not run one.
 - **Fix.** A built-in agent that finds it has rewritten such a file works again in the same attempt, with a sandbox. An import that rewrites one goes to a worker, as an `apply` that carries its changes. The gateway's own import refuses to rewrite one, so no path is left unchecked.
-- **Test.** `TestEveryWayOfLandingRunsARulesCheck`, `TestAnImportMergesUnderARuleWithACheck`, and [faults/rules/import-skips-rule-check.sh](../../faults/rules/import-skips-rule-check.sh).
+- **Test.** `TestEveryWayOfLandingRunsARulesCheck`, `TestAnImportMergesUnderARuleWithACheck`, and [faults/rules/import-skips-rule-check.sh](../../faults/merging/import-skips-rule-check.sh).
 
 | considered | why not |
 | --- | --- |

@@ -4,4 +4,4 @@
 - **How it showed.** `[::1]` became `[[::1]]:7420`.
 - **Cause.** Brackets were taken off only before a port.
 - **Fix.** They are taken off in any case.
-- **Test.** [faults/operator/init-brackets-twice.sh](../../faults/operator/init-brackets-twice.sh), which fails without the fix.
+- **Test.** [faults/operator/init-brackets-twice.sh](../../faults/operations/init-brackets-twice.sh), which fails without the fix.

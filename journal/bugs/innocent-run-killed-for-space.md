@@ -12,7 +12,7 @@ A run holds the nameless files found there, and the cache's files that changed s
 A search can miss files if a socket's queue has descriptors, the run has used Landlock, its threads do not stop, or `/proc` cannot be read. Such a run still counts as holding all that it wrote.
 That figure now includes forgotten processes: the cgroup has their CPU time, and each second of it counts as 16 GiB. A run with descriptors in a queue also answers for what its tenant's ended senders wrote.
 
-**Test.** `admitted/innocent-run-killed-for-space`, `workers/nameless-files-fill-the-disk:cache-unreaped`, `workers/only-the-holder-is-killed-for-space`.
+**Test.** `sandbox/innocent-run-killed-for-space`, `sandbox/nameless-files-fill-the-disk:cache-unreaped`, `sandbox/only-the-holder-is-killed-for-space`.
 
 Counting only recent writes was the first idea, and was not built: it would still kill a build that writes and deletes while the disk fills.
 

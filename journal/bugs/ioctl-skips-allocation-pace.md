@@ -4,4 +4,4 @@
 - **How it showed.** `fallocate` is paced, and it was not.
 - **Cause.** The filter knew only the system call.
 - **Fix.** The three ioctls that allocate are refused.
-- **Test.** [faults/workers/ioctl-skips-allocation-pace.sh](../../faults/workers/ioctl-skips-allocation-pace.sh), which fails at 9887434.
+- **Test.** [faults/workers/ioctl-skips-allocation-pace.sh](../../faults/sandbox/ioctl-skips-allocation-pace.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** They failed with 500.
 - **Cause.** Reservations' names and `applied_from` were not checked.
 - **Fix.** The first are quoted, and the second is checked as an id.
-- **Test.** [faults/clients/json-not-utf8.sh](../../faults/clients/json-not-utf8.sh), which fails at 9887434.
+- **Test.** [faults/clients/json-not-utf8.sh](../../faults/commands/json-not-utf8.sh), which fails at 9887434.

@@ -8,6 +8,6 @@
 
 **Fix.** It is hashed like any other, a piece at a time. A worker therefore fetches it once when git first opens its directory, which was not timed. A snapshot of 0.4 keeps its made-up ids.
 
-**Test.** `faults/run admitted/large-file-looks-modified`.
+**Test.** `faults/run git/large-file-looks-modified`.
 
 Storing the id with the body would save that fetch, but not for files that are already stored.

@@ -4,4 +4,4 @@
 - **How it showed.** It exited 0.
 - **Cause.** A length of silence was used as a deadline, and errors were dropped.
 - **Fix.** The worker is asked for all that it has, and a failure is reported.
-- **Test.** [faults/clients/live-logs-cut-short.sh](../../faults/clients/live-logs-cut-short.sh), which fails at 9887434.
+- **Test.** [faults/clients/live-logs-cut-short.sh](../../faults/commands/live-logs-cut-short.sh), which fails at 9887434.

@@ -8,4 +8,4 @@
 
 **Fix.** Where there is an imported history, later trees take their submodules from the notes. `git submodule` still sees none, so it clones nothing into the workspace.
 
-**Test.** `faults/run crossings/log-says-a-submodule-was-deleted`, and `TestSubmodulesStayInARunsCommits`.
+**Test.** `faults/run imports/log-says-a-submodule-was-deleted`, and `TestSubmodulesStayInARunsCommits`.

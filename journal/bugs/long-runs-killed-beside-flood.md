@@ -4,4 +4,4 @@
 - **How it showed.** They had cost nobody a share.
 - **Cause.** Commits that could have landed were counted as owed, on top of those that did.
 - **Fix.** Shares divide only what was delivered.
-- **Test.** [faults/shares/long-runs-killed-beside-flood.sh](../../faults/shares/long-runs-killed-beside-flood.sh), which fails at 9887434.
+- **Test.** [faults/shares/long-runs-killed-beside-flood.sh](../../faults/tenants/long-runs-killed-beside-flood.sh), which fails at 9887434.

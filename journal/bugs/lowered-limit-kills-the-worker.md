@@ -8,6 +8,6 @@
 
 **Fix.** Each is sized again when the limit changes, and the caches shrink at once.
 
-**Test.** `admitted/lowered-limit-kills-the-worker`, `TestShrinkingTakesEffectAtOnce`.
+**Test.** `sandbox/lowered-limit-kills-the-worker`, `TestShrinkingTakesEffectAtOnce`.
 
 A worker that can make no cgroups still reads its limit only once.

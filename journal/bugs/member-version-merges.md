@@ -4,4 +4,4 @@
 - **How it showed.** Yarn could not find the workspace.
 - **Cause.** The lockfile does not record members' versions.
 - **Fix.** A member's name or version that no lockfile shows merges with nothing.
-- **Test.** [faults/lockfiles/member-version-merges.sh](../../faults/lockfiles/member-version-merges.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/member-version-merges.sh](../../faults/merging/member-version-merges.sh), which fails at 9887434.

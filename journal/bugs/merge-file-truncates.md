@@ -4,4 +4,4 @@
 - **How it showed.** The disk was full.
 - **Cause.** It wrote in place.
 - **Fix.** It renames a new file over the old.
-- **Test.** [faults/workers/merge-file-truncates.sh](../../faults/workers/merge-file-truncates.sh), which fails at 9887434.
+- **Test.** [faults/workers/merge-file-truncates.sh](../../faults/merging/merge-file-truncates.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** They never returned.
 - **Cause.** The command dialled the founding addresses.
 - **Fix.** Sequencers answer with those in their settings.
-- **Test.** [faults/operator/moved-sequencer-membership-hangs.sh](../../faults/operator/moved-sequencer-membership-hangs.sh), which fails at 9887434.
+- **Test.** [faults/operator/moved-sequencer-membership-hangs.sh](../../faults/operations/moved-sequencer-membership-hangs.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** After a refresh, every command failed with a bad HEAD.
 - **Cause.** The history was taken away before the branches that named its commits had been moved.
 - **Fix.** The old trunk's own commits stay, without their parents, and the imported tags go.
-- **Test.** [faults/tenants/no-history-breaks-git-in-live-runs.sh](../../faults/tenants/no-history-breaks-git-in-live-runs.sh).
+- **Test.** [faults/tenants/no-history-breaks-git-in-live-runs.sh](../../faults/git/no-history-breaks-git-in-live-runs.sh).

@@ -4,6 +4,6 @@
 - **How it showed.** It ends `worker_lost` beside an idle worker.
 - **Cause.** Only gateways' memory has its request.
 - **Fix.** A gateway that is stopped hands the requests that it keeps to another.
-- **Test.** [faults/restarts/no-restart-after-gateway-restart.sh](../../faults/restarts/no-restart-after-gateway-restart.sh), which fails at 9887434.
+- **Test.** [faults/restarts/no-restart-after-gateway-restart.sh](../../faults/guarantees/no-restart-after-gateway-restart.sh), which fails at 9887434.
 
 A lone gateway has nobody to hand them to.

@@ -4,4 +4,4 @@
 - **How it showed.** The next install rewrote it.
 - **Cause.** Objects were sorted by name, where npm puts `dependencies` first.
 - **Fix.** They are sorted as npm does.
-- **Test.** [faults/lockfiles/npm-lock-out-of-order.sh](../../faults/lockfiles/npm-lock-out-of-order.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/npm-lock-out-of-order.sh](../../faults/merging/npm-lock-out-of-order.sh), which fails at 9887434.

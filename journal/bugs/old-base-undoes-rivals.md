@@ -13,4 +13,4 @@ if they changed a file that the command reaches. This replaces the rule for a so
 
 No word tells the worker where `/usr/bin/git`, `update-ref --stdin` or an index file of the agent's own goes. So [what git writes is judged too](../judging-what-git-writes.md), and such a run ends `git_undo` with its changes kept.
 
-**Test.** `faults/run git/old-base-undoes-rivals`, `git/unseen-git-undoes-rivals`, and `TestGitKeepsBothSidesOverARefresh` for what must still work.
+**Test.** `faults/run imports/old-base-undoes-rivals`, `git/unseen-git-undoes-rivals`, and `TestGitKeepsBothSidesOverARefresh` for what must still work.

@@ -9,4 +9,4 @@
 **Fix.** An only sandbox waits like any other, with the exceptions in [sharing-memory](../sharing-memory.md#the-rules-as-built). The total is bounded by one reading of the cgroups.
 A run can now wait for up to five minutes if its tenant's last one on that worker [had the same command line](small-run-waits-for-a-guess.md) and was larger than its part, and others' runs do not end.
 
-**Test.** `load/one-run-each-overfills-a-worker` and its control, `TestTenantsOnlyRunsWaitIfTheyDoNotFit`, `TestALargeOnlyRunGetsTheMemoryThatComesFree`.
+**Test.** `limits/one-run-each-overfills-a-worker` and its control, `TestTenantsOnlyRunsWaitIfTheyDoNotFit`, `TestALargeOnlyRunGetsTheMemoryThatComesFree`.

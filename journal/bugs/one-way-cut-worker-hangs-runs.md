@@ -4,4 +4,4 @@
 - **How it showed.** Nobody restarted them.
 - **Cause.** The gateway waited while pings were answered.
 - **Fix.** It drops its calls to a worker that is given up.
-- **Test.** [faults/workers/one-way-cut-worker-hangs-runs.sh](../../faults/workers/one-way-cut-worker-hangs-runs.sh), which fails at 9887434.
+- **Test.** [faults/workers/one-way-cut-worker-hangs-runs.sh](../../faults/operations/one-way-cut-worker-hangs-runs.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** `branch exec` did not find a program that a run found. Release 0.4 did not have this.
 - **Cause.** Secrets now go to each command, and the supervisor searched its own `PATH`.
 - **Fix.** It searches the one that the command gets.
-- **Test.** [faults/tenants/open-branch-ignores-a-secret-path.sh](../../faults/tenants/open-branch-ignores-a-secret-path.sh).
+- **Test.** [faults/tenants/open-branch-ignores-a-secret-path.sh](../../faults/security/open-branch-ignores-a-secret-path.sh).

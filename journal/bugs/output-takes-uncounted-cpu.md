@@ -4,7 +4,7 @@
 - **How it showed.** A tenant that was owed 90% got 60%.
 - **Cause.** The worker read and masked it all, on threads with no weight.
 - **Fix.** Past the limit nothing is masked, and a pipe is read at most 500 times a second.
-- **Test.** [faults/workers/output-takes-uncounted-cpu.sh](../../faults/workers/output-takes-uncounted-cpu.sh), which fails at 9887434.
+- **Test.** [faults/workers/output-takes-uncounted-cpu.sh](../../faults/sandbox/output-takes-uncounted-cpu.sh), which fails at 9887434.
 
 Not masking was not enough: under load the tenant still got 68%.
 

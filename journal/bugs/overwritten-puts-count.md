@@ -4,4 +4,4 @@
 - **How it showed.** The 100,001st failed.
 - **Cause.** Cancelled ones were counted.
 - **Fix.** They are not, and are dropped from memory.
-- **Test.** [faults/branch/overwritten-puts-count.sh](../../faults/branch/overwritten-puts-count.sh), which fails at 9887434.
+- **Test.** [faults/branch/overwritten-puts-count.sh](../../faults/agents/overwritten-puts-count.sh), which fails at 9887434.

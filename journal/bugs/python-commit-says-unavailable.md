@@ -4,4 +4,4 @@
 - **How it showed.** The gateway went between two polls of a parked commit, and the error was no `OutcomeUnknown`.
 - **Cause.** Each poll forgot that the one before had been taken.
 - **Fix.** The doubt is carried over.
-- **Test.** [faults/clients/python-commit-says-unavailable.sh](../../faults/clients/python-commit-says-unavailable.sh), which fails without the fix.
+- **Test.** [faults/clients/python-commit-says-unavailable.sh](../../faults/python/python-commit-says-unavailable.sh), which fails without the fix.

@@ -4,4 +4,4 @@
 - **How it showed.** It followed an exception in the middle of a call.
 - **Cause.** The unread reply stayed on the connection.
 - **Fix.** An interrupted connection refuses further calls.
-- **Test.** [faults/clients/python-replies-out-of-step.sh](../../faults/clients/python-replies-out-of-step.sh), which fails at 9887434.
+- **Test.** [faults/clients/python-replies-out-of-step.sh](../../faults/python/python-replies-out-of-step.sh), which fails at 9887434.

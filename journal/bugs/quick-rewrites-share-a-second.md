@@ -4,7 +4,7 @@
 - **How it showed.** With its bytecode in `/cache`, Python imported the older of two quick commits of one size, and the run committed the result.
 - **Cause.** A file that is ahead of the clock is shown just before the branch's first write, so two runs within a second show two versions in that second. After a minute of lead, the stored seconds repeat too.
 - **Fix.** None. See below.
-- **Test.** [faults/admitted/quick-rewrites-share-a-second.sh](../../faults/admitted/quick-rewrites-share-a-second.sh), which is expected to fail.
+- **Test.** [faults/admitted/quick-rewrites-share-a-second.sh](../../faults/times/quick-rewrites-share-a-second.sh), which is expected to fail.
 
 One fix was built: show such a file 64 whole seconds before its stored time. The plain case then passed. It failed again once the run had first looked at any recent commit's file, which leaves no room.
 It also made `cp -u` into `/cache` keep a stale file, which is right today, and did nothing for the minute. It was taken out.

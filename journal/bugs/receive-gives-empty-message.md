@@ -4,4 +4,4 @@
 - **How it showed.** After a lost reply under `retain`, it exited 0 with no bytes.
 - **Cause.** The client could not tell collected output from none.
 - **Fix.** A result says `output_lost`, and the command exits 5 and names the run.
-- **Test.** [faults/clients/receive-gives-empty-message.sh](../../faults/clients/receive-gives-empty-message.sh), which fails at 9887434.
+- **Test.** [faults/clients/receive-gives-empty-message.sh](../../faults/agents/receive-gives-empty-message.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** `postgres:16` arrived as `***:16`, and had left the mailbox.
 - **Cause.** It travelled as the run's output.
 - **Fix.** A built-in agent's result is delivered apart, unmasked.
-- **Test.** [faults/clients/receive-masks-secret.sh](../../faults/clients/receive-masks-secret.sh), which fails at 9887434.
+- **Test.** [faults/clients/receive-masks-secret.sh](../../faults/security/receive-masks-secret.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** The exit code was that of an empty mailbox.
 - **Cause.** Every failure exited 1.
 - **Fix.** It exits 5, and names the run whose log has the message.
-- **Test.** [faults/clients/receive-to-full-disk.sh](../../faults/clients/receive-to-full-disk.sh), which fails at 9887434.
+- **Test.** [faults/clients/receive-to-full-disk.sh](../../faults/agents/receive-to-full-disk.sh), which fails at 9887434.

@@ -5,7 +5,7 @@
 - **Cause.** A move gives an open file its new content in the same inode. That is [on purpose](../pausing-a-sandbox.md): `tail -f` goes on, and no descriptor has bytes that are older than the recorded read.
 - **Fix.** If a refresh or repair changes or removes an executable file that is still open or mapped, the agent is run again. In a refresh that counts as an abort.
 - **Cost.** The agent is run again even if the program would have come to no harm, or the file is data with an executable bit.
-- **Test.** [faults/mount/refresh-rewrites-a-running-script.sh](../../faults/mount/refresh-rewrites-a-running-script.sh). Its first three cases fail without the fix.
+- **Test.** [faults/mount/refresh-rewrites-a-running-script.sh](../../faults/refresh/refresh-rewrites-a-running-script.sh). Its first three cases fail without the fix.
 
 **Still open.** The cases `plain` and `binary` are expected to fail.
 

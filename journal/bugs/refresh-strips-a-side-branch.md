@@ -8,4 +8,4 @@
 
 **Fix.** Commits and the index merge under the file's rule. A side branch that does not merge stays whole where it is: see [the design](../git-undoes-no-rival.md).
 
-**Test.** `faults/run crossings/refresh-strips-a-side-branch`, and `TestGitKeepsBothSidesOverARefresh`.
+**Test.** `faults/run git/refresh-strips-a-side-branch`, and `TestGitKeepsBothSidesOverARefresh`.

@@ -11,4 +11,4 @@ That costs a waiting process, and three more looks at `/proc` for each object. N
 
 A hostile agent still has [other ways](history-objects-are-no-read.md).
 
-**Test.** `faults/run admitted/renamed-git-hides-a-read`.
+**Test.** `faults/run git/renamed-git-hides-a-read`.

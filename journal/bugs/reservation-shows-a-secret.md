@@ -4,4 +4,4 @@
 - **How it showed.** A run opened a file that was named after a secret. Its receipt masked the name, and the list of reservations did not.
 - **Cause.** The names went to the leader as they were.
 - **Fix.** The worker masks them first.
-- **Test.** [faults/tenants/reservation-shows-a-secret.sh](../../faults/tenants/reservation-shows-a-secret.sh).
+- **Test.** [faults/tenants/reservation-shows-a-secret.sh](../../faults/security/reservation-shows-a-secret.sh).

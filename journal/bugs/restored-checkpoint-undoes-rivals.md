@@ -8,4 +8,4 @@
 
 **Fix.** A move marks every commit and tree that the run has made: see [the design](../git-undoes-no-rival.md).
 
-**Test.** `faults/run crossings/restored-checkpoint-undoes-rivals`, and `TestRandomGitCommandsUndoNoRival`.
+**Test.** `faults/run git/restored-checkpoint-undoes-rivals`, and `TestRandomGitCommandsUndoNoRival`.

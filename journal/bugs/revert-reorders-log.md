@@ -4,4 +4,4 @@
 - **How it showed.** Restored lines came after newer ones.
 - **Cause.** They were appended as if new.
 - **Fix.** A revert puts them before what was appended since.
-- **Test.** [faults/rules/revert-reorders-log.sh](../../faults/rules/revert-reorders-log.sh), which fails at 9887434.
+- **Test.** [faults/rules/revert-reorders-log.sh](../../faults/merging/revert-reorders-log.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** 290 files of 300 returned.
 - **Cause.** What a note needed was sought only among 256 listed commits.
 - **Fix.** For a list that is cut short, git says whether the import brought the commit.
-- **Test.** [faults/git/reverted-import-stays-out.sh](../../faults/git/reverted-import-stays-out.sh), which fails at 9887434.
+- **Test.** [faults/git/reverted-import-stays-out.sh](../../faults/imports/reverted-import-stays-out.sh), which fails at 9887434.

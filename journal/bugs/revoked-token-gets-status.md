@@ -4,4 +4,4 @@
 - **How it showed.** It lasted until the gateway's next heartbeat.
 - **Cause.** That call skipped the leader for everyone.
 - **Fix.** It does so only for the operator.
-- **Test.** [faults/workers/revoked-token-gets-status.sh](../../faults/workers/revoked-token-gets-status.sh), which fails at 9887434.
+- **Test.** [faults/workers/revoked-token-gets-status.sh](../../faults/security/revoked-token-gets-status.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** Two gateways of three were up.
 - **Cause.** Time in which a call was served counted against their patience.
 - **Fix.** An answered probe resets it.
-- **Test.** [faults/clients/rolling-restart-gives-up.sh](../../faults/clients/rolling-restart-gives-up.sh), which fails at 9887434.
+- **Test.** [faults/clients/rolling-restart-gives-up.sh](../../faults/commands/rolling-restart-gives-up.sh), which fails at 9887434.

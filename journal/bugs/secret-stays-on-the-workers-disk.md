@@ -9,7 +9,7 @@
 **Fix.** ext4 encrypts the content, names and link targets in a volume's two folders. The worker encrypts spill files with AES-CTR. Each volume and file has a random key, which is only in memory.
 A kernel without `CONFIG_FS_ENCRYPTION` keeps scratch space in memory. dm-crypt would cover more, but our tests' kernel lacks it. Overwriting would miss a killed worker's volumes.
 
-**Test.** `admitted/secret-stays-on-the-workers-disk`, `TestNothingInTheFoldersReachesTheDiskInPlainText`, `TestASpillReadsBackWhatItsDiskDoesNotShow`.
+**Test.** `security/secret-stays-on-the-workers-disk`, `TestNothingInTheFoldersReachesTheDiskInPlainText`, `TestASpillReadsBackWhatItsDiskDoesNotShow`.
 
 **What is left.** ext4 does not encrypt extended attributes, sizes or times. `/cache` is meant to last, and is plain. A disk that keeps two versions of one spill block shows how they differ. The cost in CPU was not measured.
 In encrypted folders ext4 refuses `fallocate --collapse-range` and `--insert-range`, and links whose targets have over 4,093 bytes. A tester of the fix found that those had worked before.

@@ -4,6 +4,6 @@
 - **How it showed.** It had come by a rename.
 - **Cause.** A renamed file was never scratch.
 - **Fix.** It is scratch while its old path has a file again.
-- **Test.** [faults/branch/sed-backup-lands.sh](../../faults/branch/sed-backup-lands.sh), which fails at 9887434.
+- **Test.** [faults/branch/sed-backup-lands.sh](../../faults/agents/sed-backup-lands.sh), which fails at 9887434.
 
 The manual had promised the opposite, so the changelog lists it.

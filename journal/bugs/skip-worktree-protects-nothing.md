@@ -4,4 +4,4 @@
 - **How it showed.** It exited 0, and `git checkout .` then destroyed the edit.
 - **Cause.** See [the fuller entry](index-hides-what-lands.md).
 - **Fix.** The same.
-- **Test.** [faults/tools/skip-worktree-protects-nothing.sh](../../faults/tools/skip-worktree-protects-nothing.sh).
+- **Test.** [faults/tools/skip-worktree-protects-nothing.sh](../../faults/git/skip-worktree-protects-nothing.sh).

@@ -4,6 +4,6 @@
 - **How it showed.** They got 42%, with idle CPU.
 - **Cause.** They need more sandboxes than there are.
 - **Fix.** None yet: it is a [known issue](../../README.md#known-issues).
-- **Test.** [faults/shares/sleeping-runs-short-share.sh](../../faults/shares/sleeping-runs-short-share.sh), which is expected to fail.
+- **Test.** [faults/shares/sleeping-runs-short-share.sh](../../faults/tenants/sleeping-runs-short-share.sh), which is expected to fail.
 
 No fix is possible without preempting or idling another tenant.

@@ -10,4 +10,4 @@ On a worker of 1 GiB where two tenants held 300 MB each, a new tenant's `true` h
 **Fix.** After 10 s, a run with another command line is taken to be of unknown size, unless large runs are ending, so that its turn will come. That size is then at most 15% of the memory. It starts if that fits, or is within its part.
 So such a run still waits for 10 s. If it is large after all, the run of whoever is furthest past their share is killed, as in 0.4.
 
-**Test.** `load/small-run-waits-for-a-guess` and its case `new`, `TestOnlyTheSameCommandWaitsLongForItsLastRunsMemory`.
+**Test.** `limits/small-run-waits-for-a-guess` and its case `new`, `TestOnlyTheSameCommandWaitsLongForItsLastRunsMemory`.

@@ -4,4 +4,4 @@
 - **How it showed.** One import brought 300 commits. A pull request from a clone that had only the first of them was merged against a base from before that one.
 - **Cause.** An import's note lists its last 256 commits. The clone had none of those, so an older base was the newest that it could find.
 - **Fix.** Such an import is refused, and names `git fetch` and `--base`.
-- **Test.** [faults/git/stale-clone-gets-old-base.sh](../../faults/git/stale-clone-gets-old-base.sh).
+- **Test.** [faults/git/stale-clone-gets-old-base.sh](../../faults/imports/stale-clone-gets-old-base.sh).

@@ -4,4 +4,4 @@
 - **How it showed.** It waited for room and applied nothing, while `status` showed it as sound.
 - **Cause.** Its report went by free bytes alone.
 - **Fix.** It reports that it is waiting, whatever the disk lacks.
-- **Test.** [faults/disks/store-without-inodes-says-up.sh](../../faults/disks/store-without-inodes-says-up.sh).
+- **Test.** [faults/disks/store-without-inodes-says-up.sh](../../faults/storage/store-without-inodes-says-up.sh).

@@ -4,4 +4,4 @@
 - **How it showed.** An `.env` was published.
 - **Cause.** Only the outer repository was asked.
 - **Fix.** Each nested one is asked too.
-- **Test.** [faults/git/subfolder-takes-submodule-ignored.sh](../../faults/git/subfolder-takes-submodule-ignored.sh), which fails at 9887434.
+- **Test.** [faults/git/subfolder-takes-submodule-ignored.sh](../../faults/imports/subfolder-takes-submodule-ignored.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** They landed, though `git status` showed nothing.
 - **Cause.** See [the fuller entry](index-hides-what-lands.md).
 - **Fix.** The same.
-- **Test.** [faults/tools/submodule-path-hides-new-files.sh](../../faults/tools/submodule-path-hides-new-files.sh).
+- **Test.** [faults/tools/submodule-path-hides-new-files.sh](../../faults/git/submodule-path-hides-new-files.sh).

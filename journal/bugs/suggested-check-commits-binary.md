@@ -4,4 +4,4 @@
 - **How it showed.** A one-line change landed 1.8 MB.
 - **Cause.** `go build ./...` writes a lone command.
 - **Fix.** It builds with `-o /dev/null`.
-- **Test.** [faults/lockfiles/suggested-check-commits-binary.sh](../../faults/lockfiles/suggested-check-commits-binary.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/suggested-check-commits-binary.sh](../../faults/merging/suggested-check-commits-binary.sh), which fails at 9887434.

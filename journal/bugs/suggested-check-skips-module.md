@@ -4,4 +4,4 @@
 - **How it showed.** Two changes merged into one that did not build.
 - **Cause.** One command at the root served every `go.mod`.
 - **Fix.** A check is offered for each path, and starts in its directory.
-- **Test.** [faults/lockfiles/suggested-check-skips-module.sh](../../faults/lockfiles/suggested-check-skips-module.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/suggested-check-skips-module.sh](../../faults/merging/suggested-check-skips-module.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** One byte of junk as the history's manifest did it, and no command undid it.
 - **Cause.** Any tenant that may write every path could put any value under the history's keys.
 - **Fix.** Only the operator may. Runs, imports and backups take a damaged history for none, and `--no-history` removes one. See [the design](../guarding-the-imported-history.md).
-- **Test.** [faults/bridge/tenant-ruins-backups-and-git.sh](../../faults/bridge/tenant-ruins-backups-and-git.sh), and `TestADamagedHistoryIsKnownForOne`.
+- **Test.** [faults/bridge/tenant-ruins-backups-and-git.sh](../../faults/backups/tenant-ruins-backups-and-git.sh), and `TestADamagedHistoryIsKnownForOne`.

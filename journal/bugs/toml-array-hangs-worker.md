@@ -4,4 +4,4 @@
 - **How it showed.** It outlasted its limit and a kill.
 - **Cause.** Its lines were joined in quadratic time.
 - **Fix.** They go through a builder.
-- **Test.** [faults/rules/toml-array-hangs-worker.sh](../../faults/rules/toml-array-hangs-worker.sh), which fails at 9887434.
+- **Test.** [faults/rules/toml-array-hangs-worker.sh](../../faults/merging/toml-array-hangs-worker.sh), which fails at 9887434.

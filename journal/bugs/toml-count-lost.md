@@ -4,4 +4,4 @@
 - **How it showed.** Two runs took 5 to 6.
 - **Cause.** Only a bare integer was a count.
 - **Fix.** A value that holds a number anywhere is one, in JSON arrays too.
-- **Test.** [faults/rules/toml-count-lost.sh](../../faults/rules/toml-count-lost.sh), which fails at 9887434.
+- **Test.** [faults/rules/toml-count-lost.sh](../../faults/merging/toml-count-lost.sh), which fails at 9887434.

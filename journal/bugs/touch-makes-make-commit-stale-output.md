@@ -4,4 +4,4 @@
 - **How it showed.** While files were ahead of the clock, `make` kept a stale output.
 - **Cause.** The mount turned "now" into the worker's clock, and kept that as a date.
 - **Fix.** A plain touch is timed as a write.
-- **Test.** [faults/mount/touch-makes-make-commit-stale-output.sh](../../faults/mount/touch-makes-make-commit-stale-output.sh), and `TestABranchOrdersItsFilesAsALocalFolderDoes`.
+- **Test.** [faults/mount/touch-makes-make-commit-stale-output.sh](../../faults/times/touch-makes-make-commit-stale-output.sh), and `TestABranchOrdersItsFilesAsALocalFolderDoes`.

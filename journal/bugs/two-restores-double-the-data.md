@@ -4,4 +4,4 @@
 - **How it showed.** Both said that they had restored.
 - **Cause.** Each looked at the head once.
 - **Fix.** The first commit of a restore reads and writes the key of the origins, from version 0.
-- **Test.** [faults/workers/two-restores-double-the-data.sh](../../faults/workers/two-restores-double-the-data.sh), which fails at 9887434.
+- **Test.** [faults/workers/two-restores-double-the-data.sh](../../faults/backups/two-restores-double-the-data.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** Writes to a mapped file under the renamed directory read back, and did not commit.
 - **Cause.** Only the directory's node was detached, and not the pages of the files under it.
 - **Fix.** Invalidation descends to every node under a directory that has gone.
-- **Test.** [faults/branch/typed-rename-loses-mapped-writes.sh](../../faults/branch/typed-rename-loses-mapped-writes.sh), which fails at 9887434.
+- **Test.** [faults/branch/typed-rename-loses-mapped-writes.sh](../../faults/sandbox/typed-rename-loses-mapped-writes.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** The socket read them.
 - **Cause.** Nobody told the mount of the empty directories that the rename removed.
 - **Fix.** Each is noticed.
-- **Test.** [faults/branch/typed-rename-stale-mount.sh](../../faults/branch/typed-rename-stale-mount.sh), which fails at 9887434.
+- **Test.** [faults/branch/typed-rename-stale-mount.sh](../../faults/sandbox/typed-rename-stale-mount.sh), which fails at 9887434.

@@ -4,4 +4,4 @@
 - **How it showed.** A run set `owner=red` and committed last, and the file said `blue`.
 - **Cause.** What a typed call relied on lived in the draft, which any write drops.
 - **Fix.** `set_entry` and `set_line` record their entries as reads.
-- **Test.** [faults/rules/typed-set-forgotten.sh](../../faults/rules/typed-set-forgotten.sh), which fails at 9887434.
+- **Test.** [faults/rules/typed-set-forgotten.sh](../../faults/merging/typed-set-forgotten.sh), which fails at 9887434.

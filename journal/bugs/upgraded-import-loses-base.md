@@ -4,4 +4,4 @@
 - **How it showed.** A removed file came back.
 - **Cause.** The shared note needed one that only the first tenant could read.
 - **Fix.** Such a note names that tenant, and another's import refuses and asks for `--base`.
-- **Test.** [faults/git/upgraded-import-loses-base.sh](../../faults/git/upgraded-import-loses-base.sh), which fails at 9887434.
+- **Test.** [faults/git/upgraded-import-loses-base.sh](../../faults/upgrades/upgraded-import-loses-base.sh), which fails at 9887434.

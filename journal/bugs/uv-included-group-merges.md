@@ -4,4 +4,4 @@
 - **How it showed.** The lockfile lacked the new package.
 - **Cause.** The group's name was taken for a package.
 - **Fix.** `include-group` is a setting.
-- **Test.** [faults/lockfiles/uv-included-group-merges.sh](../../faults/lockfiles/uv-included-group-merges.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/uv-included-group-merges.sh](../../faults/merging/uv-included-group-merges.sh), which fails at 9887434.

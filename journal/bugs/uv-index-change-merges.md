@@ -4,4 +4,4 @@
 - **How it showed.** One package still came from the old one.
 - **Cause.** It was not on the list of settings.
 - **Fix.** Whatever is not known to be independent is a setting.
-- **Test.** [faults/lockfiles/uv-index-change-merges.sh](../../faults/lockfiles/uv-index-change-merges.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/uv-index-change-merges.sh](../../faults/merging/uv-index-change-merges.sh), which fails at 9887434.

@@ -15,4 +15,4 @@ That was not enough: the runs ended together, each read 8 MiB back to stage it, 
 One of those failures, in 3 runs, was of 3b989e24. The kills came after the other runs had ended, so the worker's own memory is the likely cause, but it was not traced. No fix was tried. It was first put down to overload alone, but then failed at a load of about 22. Side by side, it failed 3 of 4 runs at 3b989e24 and 1 of 4 at 2925db12, so it is older than the fixes between those.
 The script was then listed as a race that may fail. That took away its guard of the first fix, so it was undone, and the script must pass.
 
-**Test.** `load/verbose-runs-kill-their-neighbours`, `TestLongOutputLeavesMemoryOrIsPaidFor`, `TestTenantsShareTheRoomForInput`.
+**Test.** `limits/verbose-runs-kill-their-neighbours`, `TestLongOutputLeavesMemoryOrIsPaidFor`, `TestTenantsShareTheRoomForInput`.

@@ -8,4 +8,4 @@
 
 **Fix.** A trunk has one view of prefixes, which a snapshot keeps. When the tenant's differ, the repository moves to a trunk with new ids. Earlier commits lack the new files, and so count as superseded.
 
-**Test.** `faults/run crossings/wider-prefix-makes-clean-delete`.
+**Test.** `faults/run git/wider-prefix-makes-clean-delete`.

@@ -4,6 +4,6 @@
 - **How it showed.** It stayed `up`.
 - **Cause.** Nothing looked at its links to them.
 - **Fix.** It probes a shard each second. After eight looks at one that the leader hears and it cannot, it takes no runs and says why.
-- **Test.** [faults/restarts/worker-without-stores-kills-runs.sh](../../faults/restarts/worker-without-stores-kills-runs.sh), which fails at 9887434.
+- **Test.** [faults/restarts/worker-without-stores-kills-runs.sh](../../faults/guarantees/worker-without-stores-kills-runs.sh), which fails at 9887434.
 
 Runs that it already has still wait, up to their time limits.

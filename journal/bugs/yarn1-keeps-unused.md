@@ -4,4 +4,4 @@
 - **How it showed.** The next `yarn` rewrote it.
 - **Cause.** A removal that the lockfile did not show merged with anything.
 - **Fix.** It merges with nothing.
-- **Test.** [faults/lockfiles/yarn1-keeps-unused.sh](../../faults/lockfiles/yarn1-keeps-unused.sh), which fails at 9887434.
+- **Test.** [faults/lockfiles/yarn1-keeps-unused.sh](../../faults/merging/yarn1-keeps-unused.sh), which fails at 9887434.
