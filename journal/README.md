@@ -12,6 +12,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [forty-thousand-a-second](forty-thousand-a-second.md) | What stands between today and ten times the brief, on 1,000 workers? |
 | [an-overloaded-worker](an-overloaded-worker.md) | What keeps a backlog from filling workers and the leader? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |
+| [quick-ci](quick-ci.md) | How do all the tests fit in 20 minutes? |
 | [baseline](baseline.md) | How fast was the first version that was right? |
 | [figures-of-eb55a06](figures-of-eb55a06.md) | What did the first release measure? |
 | [side-by-side](side-by-side.md) | How does today's version compare with those two? |

@@ -2,6 +2,7 @@
 # With a short `retain`, the reply to `message receive` is lost, and the client is cut off for under its 30 s of patience.
 # It should print the message, or fail and say that it is lost. It prints an empty message and exits 0, and the real one has left the mailbox.
 # CONTROL=1: all history is kept.
+# Takes: 80 s
 . "$(dirname "$0")/../lib.sh"
 up
 [ "${CONTROL:-}" ] || must by retain 5

@@ -5,6 +5,7 @@
 # Cause (read): the backup pins only its own version, while sequencer/ledger/horizon.go, advanceHorizon, lets go of older kept changes and
 #   their forks. worker/snapshotbackup/snapshotbackup.go, Export and export, pass over ErrCollected and end.Collected in silence.
 # Repeats: 3 of 3. CONTROL=1 leaves out `retain`.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/slow-backup.sh"
 up

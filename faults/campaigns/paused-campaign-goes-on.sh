@@ -5,6 +5,7 @@
 # Cause: internal/gateway/queueports.go, Withdraw (read), gives each worker 0.5 s, drops the error, and is never repeated.
 # `kill --tenant` reports the same silence as `unavailable`, so that its client tries again.
 # Repeats: 3 of 3. CONTROL=1 leaves out the worker's pause.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/queue.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 1

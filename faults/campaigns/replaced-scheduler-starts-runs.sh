@@ -5,6 +5,7 @@
 #   its queues back at once, with no lease to wait for.
 # Fix: a new scheduler answers no pause, cancel or kill until checkValidity has passed since it wrote its token, and withdraws waiting runs after that.
 # Repeats: 4 of 4. CONTROL=1 leaves out the restart.
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/nodes.sh"
 must by up --sequencers 1 --stores 1 --gateways 2 --workers 1

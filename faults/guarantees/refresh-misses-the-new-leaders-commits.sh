@@ -5,6 +5,7 @@
 # Cause (read): internal/sequencer/ledger/dispatch.go answers GetChanges with batches that are not committed, and cluster/invalidation/follower.go,
 #   Run, keeps their index across the failover. So the gateway skips the new leader's first batches, and its screen says that nothing changed.
 # Repeats: 4 of 4. CONTROL=1 makes no cut.
+# Takes: 140 s
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 3 --stores 1 --gateways 1 --workers 1 --slots 40
 for n in 1 2 3; do must by node stop sequencer-$n; cp "$BRANCHYARD_DIR/nodes/sequencer-$n.json" .; done

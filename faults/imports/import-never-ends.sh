@@ -5,6 +5,7 @@
 # Cause (read): each try starts from nothing. client/retry.go, do, line 110, renews the patience after any try of over 20 s.
 # Fix: keep an earlier try's staged bodies for the next, and skip those by hash as the workspace's are skipped. Or give up once tries stop getting further.
 # Repeats: 3 of 3. CONTROL=1 breaks the link once.
+# Takes: 120 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/nodes.sh"
 up; mkdir p; for n in $(seq 300); do head -c 100000 /dev/urandom >p/$n; done

@@ -5,6 +5,7 @@
 # Cause (read): gateway/import.go reads importer.seen, the client's base, for every part, while the run holds only its fork, which
 # is later. gitbridge/importhistory.go, sendHistory, uses that base too.
 # Repeats: 3 of 3. CONTROL=1 leaves out retain.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/imports.sh"
 up

@@ -6,6 +6,7 @@
 # Cause (read): a shard that is far behind merges in a peer's rows (store/follow.go, copyFarBehind and fail) before it sees a
 #   batch, and store/replica/copy.go, Add, takes the peer's stamp without asking whether the peer's log had the shard's own.
 # Repeats: 3 of 3. CONTROL=1 makes few commits, so that it follows the log and is noticed.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 data=$BRANCHYARD_DIR/data
 must by up --sequencers 1 --stores 3 --gateways 1 --workers 1

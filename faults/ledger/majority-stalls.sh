@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Only a minority may stall. On the default cluster, one sequencer dies and another restarts with its disk intact: two of three are up, and nothing commits.
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 must by up
 land 'echo 1 > f'

@@ -8,6 +8,7 @@
 # if it has long been measured as small. Here that is 45 GiB. The sum is not bounded by the tenant's part, and counts against everyone else.
 # fitsBesideSleepers counts it too, so no extra turn helps.
 # Repeats: 3 of 3. CONTROL=1 leaves out the build.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 up; boxed 4096 worker-1

@@ -4,6 +4,7 @@
 # Breaks: L8 (the limits at a gateway).
 # Cause: gateway/metered.go counted an arriving message in the pool that live runs hold, and ended the stream if it had no room.
 # CONTROL=1 sends only as many as fit.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 must go build -C "$SRC" -o "$T/overfill" "$LIB/overfill.go"

@@ -7,6 +7,7 @@
 # in the pool may keep 256 MiB of the kernel's cached names, whatever the worker's size. That counts as held, but is reclaimed only from sandboxes that are gone,
 # and eviction takes the largest sandbox, which is the live run, before any idle one.
 # Repeats: 3 of 3. CONTROL=1 has the same builds use their loopback, so that their sandboxes are not kept in the pool.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 up; boxed 1024 worker-1

@@ -6,6 +6,7 @@
 # Cause: internal/cluster/admission/memory.go, hasMemory (read). A tenant's first sandbox always starts, however many tenants use that exception.
 # journal/sharing-memory.md states the rule, but does not list it among the ways in which runs outgrow a worker.
 # Repeats: 3 of 3. CONTROL=1 has one tenant send all twelve.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 must taskset -pc "$(python3 -c 'import os, random; c = sorted(os.sched_getaffinity(0)); print(*random.sample(c, min(4, len(c))), sep=",")')" $$ # the worker gets four cores
 . "$LIB/box.sh"

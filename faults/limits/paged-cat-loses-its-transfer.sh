@@ -4,6 +4,7 @@
 # Breaks: docs/limits.md, "Output, `Watch` and exports then resume".
 # Cause (read): gateway/export.go kept the room of its first small read for the whole transfer, so it seemed to be in the others' way.
 # CONTROL=1 leaves out the burst.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 up

@@ -7,6 +7,7 @@
 # Cause: internal/gateway/files.go, Read, and quotas.go (read). Calls are bounded by number only, and `Read` is not among the 32 transfers,
 # though an Export of the same file is. `Logs` and `Run` (output.go, storedOutput) hold whole outputs likewise.
 # Repeats: 3 of 3. CONTROL=1 makes the same 150 reads from 8 threads.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 must by up --sequencers 1 --stores 1 --gateways 2 --workers 1

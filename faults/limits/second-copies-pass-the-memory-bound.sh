@@ -3,6 +3,7 @@
 # gives the small one a second copy of every request. That one must turn away what it has no room for.
 # Breaks: L8 (the limits at a gateway).
 # Cause: gateway/standby.go counted a copy, but took it whether or not it fitted.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 must by up --sequencers 1 --stores 1 --gateways 2 --workers 1

@@ -6,6 +6,7 @@
 # and waits if that is more than its part.
 # CONTROL=1: the others' runs are small.
 # Other cases: new
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 agent='import sys, time; held = b"x" * (int(sys.argv[1]) * 1000_000); print("holding", flush=True); time.sleep(int(sys.argv[2]))'

@@ -4,6 +4,7 @@
 # Breaks: L8 (the limits at a gateway).
 # Cause: an answer kept its memory until its client had read it, however long that took.
 # CONTROL=1 opens no pager.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 up

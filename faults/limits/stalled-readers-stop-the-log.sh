@@ -4,6 +4,7 @@
 # Breaks: L8 (the limits at a gateway).
 # Cause: gateway/history.go and watch.go waited for 4 MiB of the pool for large reads, however small the page.
 # CONTROL=1 opens no pager.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 up

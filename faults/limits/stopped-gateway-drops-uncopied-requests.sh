@@ -6,6 +6,7 @@
 # Cause: gateway/standby.go, takeOver, refused even a request's last copy, and gateway.go exited whatever handOverAll reported.
 # CONTROL=1 leaves out the gateway's restart.
 # Other cases: full
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 must by up --sequencers 1 --stores 1 --gateways 2 --workers 1

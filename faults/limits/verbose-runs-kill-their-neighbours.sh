@@ -7,6 +7,8 @@
 # Cause: internal/worker/lifecycle/output.go, Output.add and encode (read). Output stays in the worker's heap, is copied again to be staged, and is charged to nobody.
 # Admission (cluster/admission/pool.go) lets in three sandboxes for each 32 MiB, and the guard in shortage.go comes too late for runs that have started.
 # Repeats: 3 of 3. CONTROL=1 has the same runs print 80 KB.
+# Lane: quiet
+# Takes: 80 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 up; boxed 2048 worker-1

@@ -6,6 +6,8 @@
 #   file's size. That was 810 of the heap's 1,050 MB, which is more than the branches' whole pool.
 # Fix: borrow a table's likely size from the pool before parsing it, for as long as the table lives.
 # Repeats: 4 of 4, as root with cgroup v1. CONTROL=1 only reads the files.
+# Lane: quiet
+# Takes: 90 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/container.sh"
 up; printf '[[merge]]\npath = "table*"\nrule = "keys"\n' >policy.toml; must by policy set policy.toml

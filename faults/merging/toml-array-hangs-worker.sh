@@ -4,6 +4,7 @@
 # Should: the run ends within seconds, and at the latest its work stops when it is killed.
 # Does: the worker computes for minutes (the time grows with the square), past the time limit and after the kill.
 # CONTROL=1 puts the array on one line.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/rules.sh"
 up

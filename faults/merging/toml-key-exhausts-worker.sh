@@ -5,6 +5,7 @@
 # Does: the WORKER process takes over 1 GB, outside every limit. It grows with the square, so 500 KB asks for over 100 GB and
 # ends the worker with every tenant's runs on it; the run is then started again on another. This script stays small on purpose.
 # CONTROL=1 writes a plain key of the same length.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/rules.sh"
 up

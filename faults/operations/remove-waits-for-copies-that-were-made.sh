@@ -4,6 +4,7 @@
 # Breaks: docs/operations.md, "retire a node"; docs/ledger.md, "One that is stopped or removed hands its requests over first".
 # Cause (read): gateway/standby.go, takeOver, asked for room even for a request that it had.
 # CONTROL=1 gives the runs less input.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 must by up --sequencers 1 --stores 1 --gateways 2 --workers 1

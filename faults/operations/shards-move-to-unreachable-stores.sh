@@ -7,6 +7,7 @@
 # When every worker says that it cannot reach a shard, the workers are shown as stalled, and nothing is held against the stores.
 # Needs root, `unshare`, `setpriv` and `nft`.
 # Repeats: 3 of 3. CONTROL=1 leaves out the firewall.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/hosts.sh"
 

@@ -7,6 +7,7 @@
 # Cause (read): internal/sequencer/ledger/term.go, answer, sends a Check that found no change with no quorum ("timeless"). That suits a poll, but
 #   internal/worker/branch/refresh.go, advance, takes the same answer as proof that the branch is at the head.
 # Repeats: 5 of 5. CONTROL=1 pauses a follower in place of the leader.
+# Takes: 110 s
 if [ -z "${ROUND:-}" ]; then # about one cluster in five never shows it, for a reason that was not traced
 	for round in 1 2 3 4 5; do ROUND=$round "$0" || exit; done
 	exit 0

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A run that hangs meets its time limit before it would reserve. One that reads 120 files and hangs is stopped early by another tenant's commits, comes to
 # reserve all that it read, and hangs again. That tenant's next commit then waits for the whole time limit, and the holder does not yield.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 up; must by tenant set hung; must by tenant set quiet
 land 'mkdir d e; for i in $(seq 120); do echo 0 > d/$i; echo 0 > e/$i; done'

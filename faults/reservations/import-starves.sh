@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A long branch must not starve behind short ones. So an import that can merge must land, at the first command, while short runs
 # keep appending to one of its files. It keeps every line of theirs.
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 up
 must git init tree; seq 5 >tree/CHANGES; commit tree start; must by import tree

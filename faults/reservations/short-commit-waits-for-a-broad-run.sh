@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # A short commit does not wait for a long run that lost once after reading hundreds of files at a time.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 up
 mkdir files; for n in $(seq 600); do echo 0 >"files/$n"; done

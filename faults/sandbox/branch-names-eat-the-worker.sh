@@ -6,6 +6,8 @@
 # Does: every path is kept whole in the worker's own heap, and charged to nobody. The kernel kills the worker, and blue's run with it.
 # (If the paths are made one by one, the worker instead kills blue for memory, as the tenant that holds the most.)
 # CONTROL=1: red makes 2,000 files.
+# Lane: quiet
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../lib/container.sh"
 

@@ -3,6 +3,8 @@
 # A worker that cannot make cgroups, as in most containers and for most users who are not root, has 512 MiB. One run after another reads some
 # of the workspace's 560 MB. Should: the worker sizes its slots, cache and pool for 512 MiB, and every run commits.
 # Does: it sizes them for the whole machine, so its cache alone may take 768 MiB, and the kernel kills it. CONTROL=1: it may make cgroups.
+# Lane: quiet
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../lib/container.sh"
 

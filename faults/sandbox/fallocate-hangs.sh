@@ -2,6 +2,7 @@
 # Promised: `fallocate` is paced, and waits only for that. Threads of one agent call fallocate on tiny scratch files, while others use the mount.
 # Should: every call returns. Does: sooner or later all of them hang until the time limit. The kernel reports EPOLLERR on a seccomp listener if a signal
 # (Go's own SIGURG) meets its lock, and the worker then stops serving that listener for good. CONTROL=1: ftruncate in place of fallocate.
+# Takes: 100 s
 . "$(dirname "$0")/../lib.sh"
 
 cat >agent.c <<'C'

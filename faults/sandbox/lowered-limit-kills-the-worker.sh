@@ -4,6 +4,8 @@
 # Cause (read): internal/worker/worker.go, lines 79 to 110, sizes the caches, the branches' pool and the slots once.
 # Fix: size them again whenever the limit is read.
 # Repeats: 3 of 3, as root with cgroup v1. CONTROL=1 starts the worker under the low limit.
+# Lane: quiet
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/container.sh"
 up

@@ -5,6 +5,7 @@
 # Does: the kernel's cached names outlive each sandbox, stay charged to the tenant, and count as held. Once they pass the mark, the worker kills
 # every run of that tenant, even one of 15 MiB, so the kernel's limit is never reached and the cache is never dropped. The idle worker stays `up`.
 # CONTROL=1: the runs look for the same 1,000 names over and over.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../lib/container.sh"
 

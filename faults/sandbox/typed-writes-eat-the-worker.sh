@@ -3,6 +3,7 @@
 # A worker has 1 GiB. One run, with --memory 64MiB, makes ten typed writes of 250 MiB, one after another, within the 256 MiB of a request.
 # Should: each succeeds, or gets ENOMEM. Does: the kernel kills the worker, and every tenant's runs with it. The pool is charged for the bytes
 # that have come, but they are read into a buffer that doubles, and the worker's collector knows nothing of the limit. CONTROL=1: writes of 20 MiB.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../lib/container.sh"
 

@@ -5,6 +5,7 @@
 # Breaks: docs/storage.md: if "a shard would make its disk low", a store "is not given that shard".
 # Cause: store/replica/scrub.go, walk, counted a link as its own few bytes, though a store that lacks its target must copy it whole.
 # CONTROL=1 gives each file bytes of its own. Needs root, to mount a tmpfs.
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 small=$BRANCHYARD_DIR/data/store-4
 trap 'umount -l "$small"; clean' EXIT

@@ -5,6 +5,7 @@
 # Cause (read): gateway/importpart.go, stage: stagePatience bounds the whole staging, whether it waits for a shard or makes slow progress.
 #   The same timer killed a 12 MB import through a gateway with a link of 8 Mb/s (seen once).
 # Repeats: 2 of 2. It takes over two minutes. CONTROL=1 brings the stores back after 20 s.
+# Takes: 140 s
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 3 --gateways 1 --workers 1

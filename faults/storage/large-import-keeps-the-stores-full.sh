@@ -5,6 +5,7 @@
 # Breaks: O10, and that only a tenant over its quota or share is refused.
 # Cause: gateway/importpart.go staged each part by itself, so no request counted the bytes of the earlier parts.
 # CONTROL=1 imports what fits. Needs root, to mount a tmpfs.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/hosts.sh"
 trap 'stop_all; umount -l "$T"/data/store-1; clean' EXIT

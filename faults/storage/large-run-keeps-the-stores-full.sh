@@ -7,6 +7,7 @@
 # try to pass shards to each other as they fill, and `restarted` restarts the full store with a little more room.
 # Other cases: moved restarted
 # CONTROL=1 writes what fits. Needs root, to mount a tmpfs.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/hosts.sh"
 trap 'stop_all; umount -l "$T"/data/store-*; clean' EXIT

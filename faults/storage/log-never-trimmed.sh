@@ -5,6 +5,7 @@
 # The store comes back and catches up. Should happen: the log is trimmed, and runs are accepted again.
 # Does happen: the log is never trimmed. Every node is up, no shard lags, and every run is refused with `disk` for good.
 # CONTROL=1: the store stays up, under the same load.
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$LIB python3 - <<'PY'
 from power import *

@@ -3,6 +3,7 @@
 # nobody reads the old head unless they name it, a backup still works, and so does the cluster once the right disk is back. CONTROL=1: the disk is the newest.
 # With CASE=founded it is a sequencer of three stores that is founded again, on an empty disk.
 # Other cases: founded
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 disk=$BRANCHYARD_DIR/data/sequencer-1
 must by up --sequencers 1 --stores 3 --gateways 1 --workers 1

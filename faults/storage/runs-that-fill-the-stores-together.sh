@@ -5,6 +5,7 @@
 # Breaks: docs/storage.md: "Other commits wait for room".
 # Cause: the store blamed every request whose earlier bytes passed the disk's margin, and nothing picked one of them.
 # It passes if one run gets far ahead of the other. CONTROL=1 runs only one. Needs root, to mount a tmpfs.
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/hosts.sh"
 trap 'stop_all; umount -l "$T"/data/store-1; clean' EXIT

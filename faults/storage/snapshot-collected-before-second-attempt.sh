@@ -9,6 +9,7 @@
 # repository. Any other run starts at the head, and the leader keeps history only back to its fork. Every later session loads the
 # snapshot anew: after a conflict, a lost worker (CASE=worker) or an interruption.
 # Repeats: 3 of 3. CONTROL=1 leaves out `retain`.
+# Takes: 60 s
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 2
 land 'echo 1 > shared'

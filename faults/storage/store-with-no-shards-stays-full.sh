@@ -6,6 +6,7 @@
 # Cause (read): store/replica/scrub.go, removeEmptied, deletes a segment only after a write to the database, which waits for room.
 # Here another file takes the last bytes, to be quick. A store's own writes can too. CONTROL=1 gives 2 MiB back at the end.
 # Needs root, to mount a tmpfs.
+# Takes: 90 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/hosts.sh"
 trap 'stop_all; umount -l "$T"/data/store-4; clean' EXIT

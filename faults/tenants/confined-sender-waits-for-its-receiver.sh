@@ -7,6 +7,7 @@
 # With `crowd` it is tiny, and two other confined runs make memory short.
 # Repeats: 3 of 3. CONTROL=1 leaves out the sender's size, the conflict or the others' growth.
 # Other cases: repair crowd
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/box.sh"
 up; boxed 1000 worker-1

@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # Only a tenant over its quota or share is refused. Other tenants' long runs fill a worker's sandboxes and its overdraft. A tenant that has nothing running, and
 # sends one single run, waits for a minute and is then refused as if it were over its share.
+# Lane: quiet
+# Takes: 100 s
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 1
 for name in a b c quiet; do must by tenant set $name; done

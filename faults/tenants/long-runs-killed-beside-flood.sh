@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # Long branches must not starve behind short ones, and killing a run does not meet the promise. A quiet tenant, far within its share, sends a run every 4 s
 # that reads 150 files and thinks for 5 s. Beside a tenant that floods those files, they end `killed` (`fairness`) or do not land.
+# Lane: quiet
+# Takes: 70 s
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 8; must by tenant set flood; must by tenant set quiet
 land 'mkdir d e; for i in $(seq 0 149); do echo 0 > d/$i; echo 0 > e/$i; done'

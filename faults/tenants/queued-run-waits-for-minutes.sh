@@ -2,6 +2,8 @@
 # No request waits for minutes, neither accepted nor refused. After a minute at a worker, a run with --no-queue is refused,
 # and any other moves to the durable queue. CONTROL=1: there are few enough to start within the minute.
 # Other cases: moved
+# Lane: quiet
+# Takes: 100 s
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 1
 count=40; [ -z "${CONTROL:-}" ] || count=2

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Under saturation each tenant gets 80% of its share of commits in any 10 s. With no fault, sandboxes as the limit and two equal tenants that both have a
 # backlog, the one whose runs sleep longer gets a small part of its share of commits. The CPU is almost idle, so no allowance applies.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 8; must by tenant set slow; must by tenant set quick
 long=4; [ -z "${CONTROL:-}" ] || long=0.3
