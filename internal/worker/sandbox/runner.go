@@ -248,7 +248,8 @@ func (r *Runner) repeat(do func(now time.Time)) {
 }
 
 func (r *Runner) sweepPool(now time.Time) {
-	r.pool.evict(func(s *sandbox) bool { return s.expired(now) })
+	// One with a cache of its own is idle only if its command was killed while it was being made.
+	r.pool.evict(func(s *sandbox) bool { return s.expired(now) || s.shape.ownCache != "" })
 	r.pool.fade()
 	r.launcher.retry()
 }

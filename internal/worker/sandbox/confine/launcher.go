@@ -89,7 +89,7 @@ func launch(worker Channel) error {
 		<-workerDied
 		exit(cleanUp())
 	}()
-	l, unable := newLauncher()
+	var l *launcher
 	for {
 		body, fds, err := worker.receive()
 		if errors.Is(err, io.EOF) {
@@ -101,7 +101,10 @@ func launch(worker Channel) error {
 		}
 		topGroups.Store(setup.TopGroups)
 		if len(fds) > 0 {
-			pidfd, err := 0, unable
+			var pidfd int
+			if l == nil { // so a failure lasts no longer than its cause
+				l, err = newLauncher()
+			}
 			if err == nil {
 				pidfd, err = l.forkInit(&setup, fds)
 			}
@@ -122,13 +125,16 @@ func newLauncher() (*launcher, error) {
 	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(launcherTimerSlack), 0, 0, 0); err != nil {
 		return nil, os.NewSyscallError("prctl", err)
 	}
-	buffer, err := mapMemory(maxStartBytes)
+	roots, err := openRoots()
 	if err != nil {
 		return nil, err
 	}
-	roots, err := openRoots()
+	buffer, err := mapMemory(maxStartBytes)
+	if err != nil {
+		return nil, errors.Join(err, roots.home.Close())
+	}
 	start := unsafe.Slice((*uintptr)(unsafe.Pointer(&buffer[0])), maxStartBytes/wordBytes)
-	return &launcher{roots: roots, start: start, planned: map[planKey]*initProcess{}}, err
+	return &launcher{roots: roots, start: start, planned: map[planKey]*initProcess{}}, nil
 }
 
 // forkInit takes the descriptors of a Launch message: init's socket, and then its volume if it has one.

@@ -48,7 +48,7 @@ func Open(dir string, maxSpare int) (*Disk, error) {
 		dir: dir, largest: min(size.Blocks*uint64(size.Bsize), largestFormat), maxSpare: maxSpare,
 		freeBytes: func() (int64, error) { return freeBytesAt(dir) }, tenants: map[string]*tenant{},
 	}
-	d.loops, d.unavailable = openLoops()
+	d.loops, d.unavailable = openLoops(dir)
 	var err error
 	d.lastFree, err = d.freeBytes()
 	return d, err
@@ -59,7 +59,7 @@ func (d *Disk) Unavailable() error {
 	if d.unavailable == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: run the worker as root, on a kernel with loop devices, and ext4 with encryption", d.unavailable)
+	return fmt.Errorf("%w: run the worker as root, on a kernel with loop devices, and ext4 with encryption and its ciphers (xts and cts)", d.unavailable)
 }
 
 // Close waits for the work that Enforce has started, and frees the volumes that no sandbox has.
@@ -85,8 +85,11 @@ func (d *Disk) Close() {
 // take returns a volume with empty folders and some bytes of room. The caller must release it.
 func (d *Disk) take(bytes uint64) (*Volume, error) {
 	size := int64(min(bytes, d.largest))
-	if v := d.takeSpare(size); v != nil {
-		return v, nil
+	for v := d.takeSpare(size); v != nil; v = d.takeSpare(size) {
+		if !v.failed() { // the kernel may have written its last user's changes only since
+			return v, nil
+		}
+		v.close()
 	}
 	v, err := newVolume(d.loops, d.dir, size)
 	if errors.Is(err, unix.ENOSPC) {

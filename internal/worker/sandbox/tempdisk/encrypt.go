@@ -13,14 +13,6 @@ import (
 
 type volumeKey [unix.FSCRYPT_MAX_KEY_SIZE]byte
 
-// probeEncryption fails if the kernel's ext4 cannot encrypt.
-func probeEncryption() error {
-	if _, err := os.Stat("/sys/fs/ext4/features/encryption"); err != nil {
-		return fmt.Errorf("ext4 has no encryption (CONFIG_FS_ENCRYPTION): %w", err)
-	}
-	return nil
-}
-
 // encrypt gives the kernel the key, and applies it to a folder that is empty or has it already.
 func (k *volumeKey) encrypt(path string) error {
 	folder, err := os.Open(path)

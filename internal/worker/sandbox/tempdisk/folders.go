@@ -7,6 +7,8 @@ type Folders struct {
 	disk   *Disk
 	tenant string
 	volume *Volume
+	// handedOver is set once the mount that a sandbox was offered is closed.
+	handedOver bool
 }
 
 // NewFolders returns empty folders with some bytes of room. The caller must release them.
@@ -22,7 +24,10 @@ func (d *Disk) NewFolders(tenant string, bytes uint64) (*Folders, error) {
 func (f *Folders) Mount() *os.File { return f.volume.mount }
 
 // HandOver leaves the folders to a sandbox that has attached them, given the path of its root.
-func (f *Folders) HandOver(sandboxRoot string) { f.volume.handOver(sandboxRoot) }
+func (f *Folders) HandOver(sandboxRoot string) {
+	f.volume.handOver(sandboxRoot)
+	f.handedOver = true
+}
 
 // Check returns an error if the disk has failed a command, whose files may have lost their content.
 func (f *Folders) Check() error {
@@ -40,4 +45,11 @@ func (f *Folders) Retain() { f.volume.retain() }
 
 // Release frees the folders of a sandbox that is gone. Shared means that a program elsewhere may have one of their
 // descriptors.
-func (f *Folders) Release(shared bool) { f.disk.release(f.volume, f.tenant, shared) }
+func (f *Folders) Release(shared bool) {
+	if !f.handedOver {
+		// A sandbox that failed may have attached the mount, and the kernel attaches it only once.
+		f.volume.close()
+		return
+	}
+	f.disk.release(f.volume, f.tenant, shared)
+}

@@ -71,3 +71,13 @@ func TestADiskWithFewInodesHasLittleRoom(t *testing.T) {
 		t.Errorf("got %d bytes, %v", free, err)
 	}
 }
+
+func TestADiskThatCannotHoldAVolumeIsFoundAtTheStart(t *testing.T) {
+	hosttest.NeedLoopDevices(t)
+	disk, err := mountDetached("tmpfs", "disk", unix.MOUNT_ATTR_RDONLY)
+	must(t, err)
+	defer disk.Close()
+	if err := newTrial(t, pathOf(disk)).Unavailable(); !errors.Is(err, unix.EROFS) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -25,7 +25,8 @@ type loops struct {
 	nodes *os.File
 }
 
-func openLoops() (*loops, error) {
+// openLoops fails unless volumes work in a folder.
+func openLoops(dir string) (*loops, error) {
 	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -35,26 +36,11 @@ func openLoops() (*loops, error) {
 		return nil, errors.Join(err, control.Close())
 	}
 	l := &loops{control: control, nodes: nodes}
-	if err := l.probe(); err != nil {
+	if err := tryVolumes(l, dir); err != nil {
 		l.close()
 		return nil, err
 	}
 	return l, nil
-}
-
-// probe fails if this process may not open loop devices, or the kernel has no ext4 that encrypts.
-// It needs no room on the disk.
-func (l *loops) probe() error {
-	device, err := l.openFree(0)
-	if err != nil && !errors.Is(err, unix.ENXIO) {
-		return err
-	}
-	device.Close()
-	context, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return fmt.Errorf("mount ext4: %w", err)
-	}
-	return errors.Join(unix.Close(context), probeEncryption())
 }
 
 func (l *loops) close() {
