@@ -314,6 +314,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A worker with a broken disk aborted runs](broken-disk-worker-aborts-runs.md) | workers | fixed |
 | [`fallocate` hung for good](fallocate-hangs.md) | workers | fixed |
 | [Removing caches broke runs](freed-cache-breaks-runs.md) | workers | fixed |
+| [A sandbox that failed spoilt its volume for every later one](failed-sandbox-spoils-its-volume.md) | sandbox | fixed |
+| [Scratch space was unwritable without a cipher](scratch-is-unwritable-without-a-cipher.md) | sandbox | fixed |
 | [Two removals barred the last two workers](two-removes-damage-the-folder.md) | workers | fixed |
 | [A revoked token got the status](revoked-token-gets-status.md) | workers | fixed |
 | [An ioctl took 19 GiB at once](ioctl-skips-allocation-pace.md) | workers | fixed |
