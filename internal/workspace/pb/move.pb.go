@@ -429,6 +429,7 @@ type SavedStanding struct {
 	// The serial of the last report that came with the snapshot.
 	InheritedSerial uint64 `protobuf:"varint,9,opt,name=inherited_serial,json=inheritedSerial,proto3" json:"inherited_serial,omitempty"`
 	FirstLooks      uint64 `protobuf:"varint,10,opt,name=first_looks,json=firstLooks,proto3" json:"first_looks,omitempty"`
+	OriginPolicy    uint64 `protobuf:"varint,11,opt,name=origin_policy,json=originPolicy,proto3" json:"origin_policy,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -529,6 +530,13 @@ func (x *SavedStanding) GetInheritedSerial() uint64 {
 func (x *SavedStanding) GetFirstLooks() uint64 {
 	if x != nil {
 		return x.FirstLooks
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetOriginPolicy() uint64 {
+	if x != nil {
+		return x.OriginPolicy
 	}
 	return 0
 }
@@ -754,7 +762,7 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\aignored\x18\x03 \x01(\rR\aignored\x12#\n" +
 	"\rignored_paths\x18\x04 \x03(\fR\fignoredPaths\x12\x18\n" +
 	"\adropped\x18\x05 \x03(\tR\adropped\x12\x14\n" +
-	"\x05empty\x18\x06 \x01(\bR\x05empty\"\xd7\x02\n" +
+	"\x05empty\x18\x06 \x01(\bR\x05empty\"\xfc\x02\n" +
 	"\rSavedStanding\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\rR\x05began\x12%\n" +
 	"\x0eorigin_attempt\x18\x02 \x01(\rR\roriginAttempt\x12\x1f\n" +
@@ -769,7 +777,8 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\x10inherited_serial\x18\t \x01(\x04R\x0finheritedSerial\x12\x1f\n" +
 	"\vfirst_looks\x18\n" +
 	" \x01(\x04R\n" +
-	"firstLooks\"\x86\x01\n" +
+	"firstLooks\x12#\n" +
+	"\rorigin_policy\x18\v \x01(\x04R\foriginPolicy\"\x86\x01\n" +
 	"\x0eSavedFootprint\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x12\n" +
 	"\x04uses\x18\x02 \x03(\rR\x04uses\x12\x14\n" +

@@ -153,6 +153,7 @@ func (m *SavedStanding) CloneVT() *SavedStanding {
 	r.Restarted = m.Restarted
 	r.InheritedSerial = m.InheritedSerial
 	r.FirstLooks = m.FirstLooks
+	r.OriginPolicy = m.OriginPolicy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -448,6 +449,9 @@ func (this *SavedStanding) EqualVT(that *SavedStanding) bool {
 		return false
 	}
 	if this.FirstLooks != that.FirstLooks {
+		return false
+	}
+	if this.OriginPolicy != that.OriginPolicy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -929,6 +933,11 @@ func (m *SavedStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginPolicy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginPolicy))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.FirstLooks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLooks))
 		i--
@@ -1366,6 +1375,9 @@ func (m *SavedStanding) SizeVT() (n int) {
 	}
 	if m.FirstLooks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLooks))
+	}
+	if m.OriginPolicy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginPolicy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2544,6 +2556,25 @@ func (m *SavedStanding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstLooks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginPolicy", wireType)
+			}
+			m.OriginPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginPolicy |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4228,6 +4259,25 @@ func (m *SavedStanding) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstLooks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginPolicy", wireType)
+			}
+			m.OriginPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginPolicy |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

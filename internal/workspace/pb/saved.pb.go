@@ -382,16 +382,18 @@ type SavedBranch struct {
 	Dropped      []string     `protobuf:"bytes,12,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	// How many of the reads used up the quota.
 	CountedReads uint32 `protobuf:"varint,13,opt,name=counted_reads,json=countedReads,proto3" json:"counted_reads,omitempty"`
-	// Only a branch that moves keeps these, up to dropped_by.
-	Origin        uint64            `protobuf:"varint,14,opt,name=origin,proto3" json:"origin,omitempty"`
-	Refreshes     bool              `protobuf:"varint,15,opt,name=refreshes,proto3" json:"refreshes,omitempty"`
-	Looks         uint64            `protobuf:"varint,90,opt,name=looks,proto3" json:"looks,omitempty"`
-	Told          bool              `protobuf:"varint,91,opt,name=told,proto3" json:"told,omitempty"`
-	Looked        []string          `protobuf:"bytes,92,rep,name=looked,proto3" json:"looked,omitempty"`
-	DroppedBy     map[string]uint64 `protobuf:"bytes,93,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	DroppedWrites []*Dropped        `protobuf:"bytes,30,rep,name=dropped_writes,json=droppedWrites,proto3" json:"dropped_writes,omitempty"`
-	StaleSince    uint64            `protobuf:"varint,31,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
-	Listed        []string          `protobuf:"bytes,32,rep,name=listed,proto3" json:"listed,omitempty"`
+	// Only a branch that moves keeps these, up to policy.
+	Origin    uint64            `protobuf:"varint,14,opt,name=origin,proto3" json:"origin,omitempty"`
+	Refreshes bool              `protobuf:"varint,15,opt,name=refreshes,proto3" json:"refreshes,omitempty"`
+	Looks     uint64            `protobuf:"varint,90,opt,name=looks,proto3" json:"looks,omitempty"`
+	Told      bool              `protobuf:"varint,91,opt,name=told,proto3" json:"told,omitempty"`
+	Looked    []string          `protobuf:"bytes,92,rep,name=looked,proto3" json:"looked,omitempty"`
+	DroppedBy map[string]uint64 `protobuf:"bytes,93,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The merge policy that it has read, if it has.
+	Policy        *string    `protobuf:"bytes,94,opt,name=policy,proto3,oneof" json:"policy,omitempty"`
+	DroppedWrites []*Dropped `protobuf:"bytes,30,rep,name=dropped_writes,json=droppedWrites,proto3" json:"dropped_writes,omitempty"`
+	StaleSince    uint64     `protobuf:"varint,31,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
+	Listed        []string   `protobuf:"bytes,32,rep,name=listed,proto3" json:"listed,omitempty"`
 	// The times of the branch's own writes begin here. It is zero if there are none, and from release 0.4.
 	OwnTimesNs int64           `protobuf:"varint,40,opt,name=own_times_ns,json=ownTimesNs,proto3" json:"own_times_ns,omitempty"`
 	Arrivals   []*SavedArrival `protobuf:"bytes,41,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
@@ -562,6 +564,13 @@ func (x *SavedBranch) GetDroppedBy() map[string]uint64 {
 		return x.DroppedBy
 	}
 	return nil
+}
+
+func (x *SavedBranch) GetPolicy() string {
+	if x != nil && x.Policy != nil {
+		return *x.Policy
+	}
+	return ""
 }
 
 func (x *SavedBranch) GetDroppedWrites() []*Dropped {
@@ -942,13 +951,15 @@ type SavedFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mode  uint32                 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
 	// The content is that of the committed file at this path, if one is named, and then these bytes.
-	Origin        string `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
-	Own           []byte `protobuf:"bytes,3,opt,name=own,proto3" json:"own,omitempty"`
-	ByEntry       bool   `protobuf:"varint,4,opt,name=by_entry,json=byEntry,proto3" json:"by_entry,omitempty"`
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	MtimeNs       int64  `protobuf:"varint,6,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
-	OwnTime       bool   `protobuf:"varint,7,opt,name=own_time,json=ownTime,proto3" json:"own_time,omitempty"`
-	WrittenNs     int64  `protobuf:"varint,8,opt,name=written_ns,json=writtenNs,proto3" json:"written_ns,omitempty"`
+	Origin    string `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Own       []byte `protobuf:"bytes,3,opt,name=own,proto3" json:"own,omitempty"`
+	ByEntry   bool   `protobuf:"varint,4,opt,name=by_entry,json=byEntry,proto3" json:"by_entry,omitempty"`
+	Revision  uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	MtimeNs   int64  `protobuf:"varint,6,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	OwnTime   bool   `protobuf:"varint,7,opt,name=own_time,json=ownTime,proto3" json:"own_time,omitempty"`
+	WrittenNs int64  `protobuf:"varint,8,opt,name=written_ns,json=writtenNs,proto3" json:"written_ns,omitempty"`
+	// Only a branch that moves keeps it.
+	Draft         *SavedDraft `protobuf:"bytes,90,opt,name=draft,proto3" json:"draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1050,106 @@ func (x *SavedFile) GetWrittenNs() int64 {
 	return 0
 }
 
+func (x *SavedFile) GetDraft() *SavedDraft {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+// SavedDraft is a merge.Draft, but for its contents.
+type SavedDraft struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Format        string                 `protobuf:"bytes,2,opt,name=format,proto3" json:"format,omitempty"`
+	Checked       bool                   `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
+	Typed         map[string]*Splice     `protobuf:"bytes,4,rep,name=typed,proto3" json:"typed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Rewritten     bool                   `protobuf:"varint,5,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
+	Relied        []string               `protobuf:"bytes,6,rep,name=relied,proto3" json:"relied,omitempty"`
+	Unfit         bool                   `protobuf:"varint,7,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedDraft) Reset() {
+	*x = SavedDraft{}
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedDraft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedDraft) ProtoMessage() {}
+
+func (x *SavedDraft) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedDraft.ProtoReflect.Descriptor instead.
+func (*SavedDraft) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SavedDraft) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *SavedDraft) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *SavedDraft) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+func (x *SavedDraft) GetTyped() map[string]*Splice {
+	if x != nil {
+		return x.Typed
+	}
+	return nil
+}
+
+func (x *SavedDraft) GetRewritten() bool {
+	if x != nil {
+		return x.Rewritten
+	}
+	return false
+}
+
+func (x *SavedDraft) GetRelied() []string {
+	if x != nil {
+		return x.Relied
+	}
+	return nil
+}
+
+func (x *SavedDraft) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
+}
+
 type SavedSearch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *Search                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1051,7 +1162,7 @@ type SavedSearch struct {
 
 func (x *SavedSearch) Reset() {
 	*x = SavedSearch{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1174,7 @@ func (x *SavedSearch) String() string {
 func (*SavedSearch) ProtoMessage() {}
 
 func (x *SavedSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1187,7 @@ func (x *SavedSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch.ProtoReflect.Descriptor instead.
 func (*SavedSearch) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedSearch) GetSpec() *Search {
@@ -1113,7 +1224,7 @@ type SavedDebt struct {
 
 func (x *SavedDebt) Reset() {
 	*x = SavedDebt{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1236,7 @@ func (x *SavedDebt) String() string {
 func (*SavedDebt) ProtoMessage() {}
 
 func (x *SavedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1249,7 @@ func (x *SavedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDebt.ProtoReflect.Descriptor instead.
 func (*SavedDebt) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SavedDebt) GetStale() *SavedStale {
@@ -1177,7 +1288,7 @@ type SavedStale struct {
 
 func (x *SavedStale) Reset() {
 	*x = SavedStale{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1300,7 @@ func (x *SavedStale) String() string {
 func (*SavedStale) ProtoMessage() {}
 
 func (x *SavedStale) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1313,7 @@ func (x *SavedStale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedStale.ProtoReflect.Descriptor instead.
 func (*SavedStale) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedStale) GetPath() string {
@@ -1271,7 +1382,7 @@ type SavedMove struct {
 
 func (x *SavedMove) Reset() {
 	*x = SavedMove{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1394,7 @@ func (x *SavedMove) String() string {
 func (*SavedMove) ProtoMessage() {}
 
 func (x *SavedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1407,7 @@ func (x *SavedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMove.ProtoReflect.Descriptor instead.
 func (*SavedMove) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedMove) GetExplored() []byte {
@@ -1394,7 +1505,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1517,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1530,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedCalls) GetCommands() []*SavedCalls_Command {
@@ -1486,7 +1597,7 @@ type SavedRepository_Commit struct {
 
 func (x *SavedRepository_Commit) Reset() {
 	*x = SavedRepository_Commit{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1609,7 @@ func (x *SavedRepository_Commit) String() string {
 func (*SavedRepository_Commit) ProtoMessage() {}
 
 func (x *SavedRepository_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1678,7 @@ type SavedSearch_OwnPath struct {
 
 func (x *SavedSearch_OwnPath) Reset() {
 	*x = SavedSearch_OwnPath{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1690,7 @@ func (x *SavedSearch_OwnPath) String() string {
 func (*SavedSearch_OwnPath) ProtoMessage() {}
 
 func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1703,7 @@ func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch_OwnPath.ProtoReflect.Descriptor instead.
 func (*SavedSearch_OwnPath) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6, 0}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *SavedSearch_OwnPath) GetPath() string {
@@ -1629,7 +1740,7 @@ type SavedCalls_Command struct {
 
 func (x *SavedCalls_Command) Reset() {
 	*x = SavedCalls_Command{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1752,7 @@ func (x *SavedCalls_Command) String() string {
 func (*SavedCalls_Command) ProtoMessage() {}
 
 func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1765,7 @@ func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls_Command.ProtoReflect.Descriptor instead.
 func (*SavedCalls_Command) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{10, 1}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *SavedCalls_Command) GetCall() string {
@@ -1696,7 +1807,7 @@ var File_branchyard_cluster_saved_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x86\x05\n" +
+	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x86\x05\n" +
 	"\bSavedRun\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x128\n" +
 	"\x06branch\x18\x82\x01 \x01(\v2\x1f.branchyard.cluster.SavedBranchR\x06branch\x12\x19\n" +
@@ -1743,7 +1854,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12#\n" +
 	"\rimported_tree\x18\x04 \x01(\fR\fimportedTree\x12\x12\n" +
 	"\x04dirs\x18\x05 \x03(\tR\x04dirs\x12\x12\n" +
-	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\x99\b\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xc1\b\n" +
 	"\vSavedBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.branchyard.cluster.SavedEntryR\aentries\x12\x1f\n" +
@@ -1767,7 +1878,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x04told\x18[ \x01(\bR\x04told\x12\x16\n" +
 	"\x06looked\x18\\ \x03(\tR\x06looked\x12M\n" +
 	"\n" +
-	"dropped_by\x18] \x03(\v2..branchyard.cluster.SavedBranch.DroppedByEntryR\tdroppedBy\x12B\n" +
+	"dropped_by\x18] \x03(\v2..branchyard.cluster.SavedBranch.DroppedByEntryR\tdroppedBy\x12\x1b\n" +
+	"\x06policy\x18^ \x01(\tH\x00R\x06policy\x88\x01\x01\x12B\n" +
 	"\x0edropped_writes\x18\x1e \x03(\v2\x1b.branchyard.cluster.DroppedR\rdroppedWrites\x12\x1f\n" +
 	"\vstale_since\x18\x1f \x01(\x04R\n" +
 	"staleSince\x12\x16\n" +
@@ -1780,7 +1892,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"unreported\x1a<\n" +
 	"\x0eDroppedByEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\t\n" +
+	"\a_policy\"\x80\x01\n" +
 	"\fSavedArrival\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x04R\x04seen\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
@@ -1819,7 +1932,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x05taken\x181 \x01(\bR\x05taken\x12\x18\n" +
 	"\aindexed\x18+ \x01(\bR\aindexed\x12,\n" +
 	"\x12tracked_until_told\x18F \x01(\bR\x10trackedUntilTold\x12\x15\n" +
-	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\"\xd5\x01\n" +
+	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\"\x8b\x02\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x10\n" +
@@ -1829,7 +1942,21 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\bmtime_ns\x18\x06 \x01(\x03R\amtimeNs\x12\x19\n" +
 	"\bown_time\x18\a \x01(\bR\aownTime\x12\x1d\n" +
 	"\n" +
-	"written_ns\x18\b \x01(\x03R\twrittenNs\"\xd7\x01\n" +
+	"written_ns\x18\b \x01(\x03R\twrittenNs\x124\n" +
+	"\x05draft\x18Z \x01(\v2\x1e.branchyard.cluster.SavedDraftR\x05draft\"\xb5\x02\n" +
+	"\n" +
+	"SavedDraft\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\tR\x06format\x12\x18\n" +
+	"\achecked\x18\x03 \x01(\bR\achecked\x12?\n" +
+	"\x05typed\x18\x04 \x03(\v2).branchyard.cluster.SavedDraft.TypedEntryR\x05typed\x12\x1c\n" +
+	"\trewritten\x18\x05 \x01(\bR\trewritten\x12\x16\n" +
+	"\x06relied\x18\x06 \x03(\tR\x06relied\x12\x14\n" +
+	"\x05unfit\x18\a \x01(\bR\x05unfit\x1aT\n" +
+	"\n" +
+	"TypedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.branchyard.cluster.SpliceR\x05value:\x028\x01\"\xd7\x01\n" +
 	"\vSavedSearch\x12.\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1a.branchyard.cluster.SearchR\x04spec\x129\n" +
 	"\x03own\x18\x02 \x03(\v2'.branchyard.cluster.SavedSearch.OwnPathR\x03own\x12\x16\n" +
@@ -1898,7 +2025,7 @@ func file_branchyard_cluster_saved_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_saved_proto_rawDescData
 }
 
-var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedRun)(nil),               // 0: branchyard.cluster.SavedRun
 	(*SavedRepository)(nil),        // 1: branchyard.cluster.SavedRepository
@@ -1906,61 +2033,67 @@ var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedArrival)(nil),           // 3: branchyard.cluster.SavedArrival
 	(*SavedEntry)(nil),             // 4: branchyard.cluster.SavedEntry
 	(*SavedFile)(nil),              // 5: branchyard.cluster.SavedFile
-	(*SavedSearch)(nil),            // 6: branchyard.cluster.SavedSearch
-	(*SavedDebt)(nil),              // 7: branchyard.cluster.SavedDebt
-	(*SavedStale)(nil),             // 8: branchyard.cluster.SavedStale
-	(*SavedMove)(nil),              // 9: branchyard.cluster.SavedMove
-	(*SavedCalls)(nil),             // 10: branchyard.cluster.SavedCalls
-	(*SavedRepository_Commit)(nil), // 11: branchyard.cluster.SavedRepository.Commit
-	nil,                            // 12: branchyard.cluster.SavedBranch.DroppedByEntry
-	(*SavedSearch_OwnPath)(nil),    // 13: branchyard.cluster.SavedSearch.OwnPath
-	nil,                            // 14: branchyard.cluster.SavedCalls.ExtensionsEntry
-	(*SavedCalls_Command)(nil),     // 15: branchyard.cluster.SavedCalls.Command
-	(*api.RunSpec)(nil),            // 16: branchyard.v1.RunSpec
-	(*Mutation)(nil),               // 17: branchyard.cluster.Mutation
-	(*Dropped)(nil),                // 18: branchyard.cluster.Dropped
-	(*Entry)(nil),                  // 19: branchyard.cluster.Entry
-	(*Search)(nil),                 // 20: branchyard.cluster.Search
-	(*Output)(nil),                 // 21: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),     // 22: branchyard.v1.BranchConflict
-	(*api.OutputFrame)(nil),        // 23: branchyard.v1.OutputFrame
+	(*SavedDraft)(nil),             // 6: branchyard.cluster.SavedDraft
+	(*SavedSearch)(nil),            // 7: branchyard.cluster.SavedSearch
+	(*SavedDebt)(nil),              // 8: branchyard.cluster.SavedDebt
+	(*SavedStale)(nil),             // 9: branchyard.cluster.SavedStale
+	(*SavedMove)(nil),              // 10: branchyard.cluster.SavedMove
+	(*SavedCalls)(nil),             // 11: branchyard.cluster.SavedCalls
+	(*SavedRepository_Commit)(nil), // 12: branchyard.cluster.SavedRepository.Commit
+	nil,                            // 13: branchyard.cluster.SavedBranch.DroppedByEntry
+	nil,                            // 14: branchyard.cluster.SavedDraft.TypedEntry
+	(*SavedSearch_OwnPath)(nil),    // 15: branchyard.cluster.SavedSearch.OwnPath
+	nil,                            // 16: branchyard.cluster.SavedCalls.ExtensionsEntry
+	(*SavedCalls_Command)(nil),     // 17: branchyard.cluster.SavedCalls.Command
+	(*api.RunSpec)(nil),            // 18: branchyard.v1.RunSpec
+	(*Mutation)(nil),               // 19: branchyard.cluster.Mutation
+	(*Dropped)(nil),                // 20: branchyard.cluster.Dropped
+	(*Entry)(nil),                  // 21: branchyard.cluster.Entry
+	(*Search)(nil),                 // 22: branchyard.cluster.Search
+	(*Output)(nil),                 // 23: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 24: branchyard.v1.BranchConflict
+	(*Splice)(nil),                 // 25: branchyard.cluster.Splice
+	(*api.OutputFrame)(nil),        // 26: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
-	8,  // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
-	8,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
-	9,  // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
+	9,  // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
+	9,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
+	10, // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
 	1,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
-	16, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
-	11, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
+	18, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
+	12, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
 	1,  // 7: branchyard.cluster.SavedRepository.older:type_name -> branchyard.cluster.SavedRepository
 	4,  // 8: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
-	6,  // 9: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
-	17, // 10: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
-	7,  // 11: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	12, // 12: branchyard.cluster.SavedBranch.dropped_by:type_name -> branchyard.cluster.SavedBranch.DroppedByEntry
-	18, // 13: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
+	7,  // 9: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
+	19, // 10: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
+	8,  // 11: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
+	13, // 12: branchyard.cluster.SavedBranch.dropped_by:type_name -> branchyard.cluster.SavedBranch.DroppedByEntry
+	20, // 13: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
 	3,  // 14: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
-	8,  // 15: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
-	19, // 16: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	19, // 17: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	9,  // 15: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
+	21, // 16: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	21, // 17: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
 	5,  // 18: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	20, // 19: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	13, // 20: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	8,  // 21: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	19, // 22: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
-	21, // 23: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	21, // 24: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	10, // 25: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	15, // 26: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	22, // 27: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	14, // 28: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	23, // 29: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 19: branchyard.cluster.SavedFile.draft:type_name -> branchyard.cluster.SavedDraft
+	14, // 20: branchyard.cluster.SavedDraft.typed:type_name -> branchyard.cluster.SavedDraft.TypedEntry
+	22, // 21: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	15, // 22: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	9,  // 23: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	21, // 24: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
+	23, // 25: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	23, // 26: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	11, // 27: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	17, // 28: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	24, // 29: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	16, // 30: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	25, // 31: branchyard.cluster.SavedDraft.TypedEntry.value:type_name -> branchyard.cluster.Splice
+	26, // 32: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }
@@ -1969,16 +2102,18 @@ func file_branchyard_cluster_saved_proto_init() {
 		return
 	}
 	file_branchyard_cluster_commit_proto_init()
+	file_branchyard_cluster_edit_proto_init()
 	file_branchyard_cluster_search_proto_init()
 	file_branchyard_cluster_store_proto_init()
 	file_branchyard_cluster_worker_proto_init()
+	file_branchyard_cluster_saved_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_saved_proto_rawDesc), len(file_branchyard_cluster_saved_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
