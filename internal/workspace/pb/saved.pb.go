@@ -958,6 +958,9 @@ type SavedFile struct {
 	MtimeNs   int64  `protobuf:"varint,6,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
 	OwnTime   bool   `protobuf:"varint,7,opt,name=own_time,json=ownTime,proto3" json:"own_time,omitempty"`
 	WrittenNs int64  `protobuf:"varint,8,opt,name=written_ns,json=writtenNs,proto3" json:"written_ns,omitempty"`
+	Age       *Age   `protobuf:"bytes,30,opt,name=age,proto3" json:"age,omitempty"`
+	// The time that it lands with, if age has a place for it.
+	StoredNs int64 `protobuf:"varint,31,opt,name=stored_ns,json=storedNs,proto3" json:"stored_ns,omitempty"`
 	// Only a branch that moves keeps it.
 	Draft         *SavedDraft `protobuf:"bytes,90,opt,name=draft,proto3" json:"draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1046,6 +1049,20 @@ func (x *SavedFile) GetOwnTime() bool {
 func (x *SavedFile) GetWrittenNs() int64 {
 	if x != nil {
 		return x.WrittenNs
+	}
+	return 0
+}
+
+func (x *SavedFile) GetAge() *Age {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+func (x *SavedFile) GetStoredNs() int64 {
+	if x != nil {
+		return x.StoredNs
 	}
 	return 0
 }
@@ -1932,7 +1949,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x05taken\x181 \x01(\bR\x05taken\x12\x18\n" +
 	"\aindexed\x18+ \x01(\bR\aindexed\x12,\n" +
 	"\x12tracked_until_told\x18F \x01(\bR\x10trackedUntilTold\x12\x15\n" +
-	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\"\x8b\x02\n" +
+	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\"\xd3\x02\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x10\n" +
@@ -1942,7 +1959,9 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\bmtime_ns\x18\x06 \x01(\x03R\amtimeNs\x12\x19\n" +
 	"\bown_time\x18\a \x01(\bR\aownTime\x12\x1d\n" +
 	"\n" +
-	"written_ns\x18\b \x01(\x03R\twrittenNs\x124\n" +
+	"written_ns\x18\b \x01(\x03R\twrittenNs\x12)\n" +
+	"\x03age\x18\x1e \x01(\v2\x17.branchyard.cluster.AgeR\x03age\x12\x1b\n" +
+	"\tstored_ns\x18\x1f \x01(\x03R\bstoredNs\x124\n" +
 	"\x05draft\x18Z \x01(\v2\x1e.branchyard.cluster.SavedDraftR\x05draft\"\xb5\x02\n" +
 	"\n" +
 	"SavedDraft\x12\x12\n" +
@@ -2049,11 +2068,12 @@ var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*Mutation)(nil),               // 19: branchyard.cluster.Mutation
 	(*Dropped)(nil),                // 20: branchyard.cluster.Dropped
 	(*Entry)(nil),                  // 21: branchyard.cluster.Entry
-	(*Search)(nil),                 // 22: branchyard.cluster.Search
-	(*Output)(nil),                 // 23: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),     // 24: branchyard.v1.BranchConflict
-	(*Splice)(nil),                 // 25: branchyard.cluster.Splice
-	(*api.OutputFrame)(nil),        // 26: branchyard.v1.OutputFrame
+	(*Age)(nil),                    // 22: branchyard.cluster.Age
+	(*Search)(nil),                 // 23: branchyard.cluster.Search
+	(*Output)(nil),                 // 24: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 25: branchyard.v1.BranchConflict
+	(*Splice)(nil),                 // 26: branchyard.cluster.Splice
+	(*api.OutputFrame)(nil),        // 27: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
@@ -2075,25 +2095,26 @@ var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	21, // 16: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
 	21, // 17: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
 	5,  // 18: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	6,  // 19: branchyard.cluster.SavedFile.draft:type_name -> branchyard.cluster.SavedDraft
-	14, // 20: branchyard.cluster.SavedDraft.typed:type_name -> branchyard.cluster.SavedDraft.TypedEntry
-	22, // 21: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	15, // 22: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	9,  // 23: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	21, // 24: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
-	23, // 25: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	23, // 26: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	11, // 27: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	17, // 28: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	24, // 29: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	16, // 30: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	25, // 31: branchyard.cluster.SavedDraft.TypedEntry.value:type_name -> branchyard.cluster.Splice
-	26, // 32: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 19: branchyard.cluster.SavedFile.age:type_name -> branchyard.cluster.Age
+	6,  // 20: branchyard.cluster.SavedFile.draft:type_name -> branchyard.cluster.SavedDraft
+	14, // 21: branchyard.cluster.SavedDraft.typed:type_name -> branchyard.cluster.SavedDraft.TypedEntry
+	23, // 22: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	15, // 23: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	9,  // 24: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	21, // 25: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
+	24, // 26: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	24, // 27: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	11, // 28: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	17, // 29: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	25, // 30: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	16, // 31: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	26, // 32: branchyard.cluster.SavedDraft.TypedEntry.value:type_name -> branchyard.cluster.Splice
+	27, // 33: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }

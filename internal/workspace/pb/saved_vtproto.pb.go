@@ -416,6 +416,8 @@ func (m *SavedFile) CloneVT() *SavedFile {
 	r.MtimeNs = m.MtimeNs
 	r.OwnTime = m.OwnTime
 	r.WrittenNs = m.WrittenNs
+	r.Age = m.Age.CloneVT()
+	r.StoredNs = m.StoredNs
 	r.Draft = m.Draft.CloneVT()
 	if rhs := m.Own; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1374,6 +1376,12 @@ func (this *SavedFile) EqualVT(that *SavedFile) bool {
 		return false
 	}
 	if this.WrittenNs != that.WrittenNs {
+		return false
+	}
+	if !this.Age.EqualVT(that.Age) {
+		return false
+	}
+	if this.StoredNs != that.StoredNs {
 		return false
 	}
 	if !this.Draft.EqualVT(that.Draft) {
@@ -2919,6 +2927,25 @@ func (m *SavedFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.StoredNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Age != nil {
+		size, err := m.Age.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.WrittenNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenNs))
 		i--
@@ -4163,6 +4190,13 @@ func (m *SavedFile) SizeVT() (n int) {
 	}
 	if m.WrittenNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenNs))
+	}
+	if m.Age != nil {
+		l = m.Age.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StoredNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredNs))
 	}
 	if m.Draft != nil {
 		l = m.Draft.SizeVT()
@@ -7680,6 +7714,61 @@ func (m *SavedFile) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Age", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Age == nil {
+				m.Age = &Age{}
+			}
+			if err := m.Age.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredNs", wireType)
+			}
+			m.StoredNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12893,6 +12982,61 @@ func (m *SavedFile) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Age", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Age == nil {
+				m.Age = &Age{}
+			}
+			if err := m.Age.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredNs", wireType)
+			}
+			m.StoredNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
