@@ -93,9 +93,6 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	if header.Restore && !rules.Operator {
 		return nil, denied("only the operator may restore a backup")
 	}
-	if len(tenant.RequiredCheck) > 0 && !rules.Operator {
-		return nil, denied("the tenant %q has a required check, which an import cannot run", tenant.Name)
-	}
 	id, badID := runID(header.Id)
 	_, badBase := g.viewAt(ctx, header.Base)
 	values, badValues := contextMutations(header.Context, rules)
@@ -161,6 +158,9 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		}
 		if len(header.Conflicts) > 0 {
 			return i.nameGivenConflicts(ctx, header.Conflicts, rules)
+		}
+		if len(early.unexpected) > 0 {
+			return i.nameLastWriters(ctx, early.unexpected)
 		}
 		if err := i.holdContext(ctx, values, header, rules); err != nil {
 			return err

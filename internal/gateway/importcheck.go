@@ -16,9 +16,9 @@ import (
 
 // Imports that need a check
 //
-// A file whose rule has a check may be written only if the check passes on what lands, and a gateway has no sandbox.
-// So under a policy with checks, it reads an import before it has the run accepted. One that writes such a file goes
-// to a worker, as an apply that carries its changes. Any other goes on at the gateway, which never writes one itself.
+// A check must pass on what lands, and a gateway has no sandbox. So if the policy or the tenant has a check, it reads an
+// import before it has the run accepted. One that needs a check goes to a worker, as an apply that carries its changes.
+// Any other goes on at the gateway, which never makes such a change itself.
 
 // An import that needs a check has at most this many bytes of changed files, and a commit's number of them.
 const checkedImportBytes = 128 << 20
@@ -34,29 +34,40 @@ type readAhead struct {
 	bytes     uint64
 	unchanged uint64
 	fileReads []string // quoted
-	// unexpected says that a file is not as the client expects, which the gateway's own run reports as a conflict.
-	unexpected bool
+	// unexpected has the files that are not as the client expects, which the gateway's own run reports as conflicts.
+	unexpected []string
 	needsCheck bool
 }
 
 func (r *readAhead) discard() { discard(slices.Concat(r.parts...)) }
 
-func writesFile(m *pb.Mutation) bool { return m.Op == pb.Mutation_PUT_FILE }
-
-func writesChecked(rules *policy.Policy, m *pb.Mutation) bool {
-	return writesFile(m) && rules.Lookup(m.Key).Check != ""
+// checkFor says why a change to a file needs a check, or returns "".
+func checkFor(path string, rules *policy.Policy, rights access.Rules) string {
+	switch {
+	case hasRequiredCheck(rights):
+		return fmt.Sprintf("the tenant %q has a required check", rights.Tenant.Name)
+	case rules.Lookup(path).Check != "":
+		return fmt.Sprintf("the import changes %q, whose rule has a check", path)
+	}
+	return ""
 }
 
-func uncheckable(path string) error {
-	return fmt.Errorf("%w: the import writes %q, whose rule has a check, and so may change at most %d files of %d MiB in all; "+
-		"import the rest first, or try again if the policy has just changed", limits.ErrExceeded, path, limits.CommitPaths, checkedImportBytes>>20)
+func hasRequiredCheck(rights access.Rules) bool {
+	_, required := rights.Checks(nil)
+	return len(required) > 0
 }
 
-// readAhead reads as much of an import as could go to a worker, if the policy has any check. The caller discards the result.
+func uncheckable(why string) error {
+	return fmt.Errorf("%w: %s, so the import may change at most %d files of %d MiB in all; "+
+		"import it in parts, or try again if the policy has just changed", limits.ErrExceeded, why, limits.CommitPaths, checkedImportBytes>>20)
+}
+
+// readAhead reads as much of an import as could go to a worker, if it may need a check. The caller discards the result.
 func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.ImportHeader, source *upload) (*readAhead, error) {
 	early := &readAhead{rules: source.rules, base: header.Base, fileReads: header.FileReads}
 	rules, err := policy.Parse(who.roster.config.Policy)
-	if err != nil || !rules.HasChecks() || len(header.Conflicts) > 0 {
+	required := hasRequiredCheck(source.rules)
+	if err != nil || !required && !rules.HasChecks() || len(header.Conflicts) > 0 {
 		return early, err
 	}
 	base, err := g.viewAt(ctx, header.Base)
@@ -78,11 +89,11 @@ func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.Import
 			return early, err
 		}
 		source.allAhead = last
-		if early.unexpected || early.bytes > checkedImportBytes || len(early.mutations) > limits.CommitPaths {
+		if len(early.unexpected) > 0 || early.bytes > checkedImportBytes || len(early.mutations) > limits.CommitPaths {
 			return early, nil
 		}
 	}
-	early.needsCheck = slices.ContainsFunc(early.mutations, func(m *pb.Mutation) bool { return writesChecked(rules, m) })
+	early.needsCheck = required || slices.ContainsFunc(early.mutations, func(m *pb.Mutation) bool { return checkFor(m.Key, rules, source.rules) != "" })
 	return early, nil
 }
 
@@ -107,7 +118,9 @@ func (r *readAhead) compare(ctx context.Context, base storeclient.Snapshot, file
 		if m := mutationOf(file, found[n], oldHash, 0); m != nil {
 			changed, r.mutations = append(changed, file), append(r.mutations, m)
 			r.bytes += file.size + uint64(len(file.path))
-			r.unexpected = r.unexpected || file.expect != nil && !bytes.Equal(file.expect, oldHash)
+			if file.expect != nil && !bytes.Equal(file.expect, oldHash) && len(r.unexpected) < namedConflicts {
+				r.unexpected = append(r.unexpected, file.path)
+			}
 			if !m.Creates && (!file.merge || file.expect != nil) { // a worker would merge any file that has a rule
 				r.fileReads = append(r.fileReads, api.QuotePath(file.path))
 			}

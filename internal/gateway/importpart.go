@@ -82,8 +82,8 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 			continue
 		case moved || file.expect != nil && !bytes.Equal(file.expect, oldHash):
 			unexpected = append(unexpected, file.path)
-		case writesChecked(rules, m):
-			return uncheckable(file.path)
+		case checkFor(file.path, rules, i.rules) != "":
+			return uncheckable(checkFor(file.path, rules, i.rules))
 		case old.GetKind() == pb.Entry_DIRECTORY:
 			if err := i.holdTree(ctx, file.path); err != nil {
 				return err
@@ -99,7 +99,7 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 	if len(unexpected) > 0 {
 		return i.nameLastWriters(ctx, unexpected[:min(len(unexpected), namedConflicts)])
 	}
-	if slices.ContainsFunc(p.mutations, writesFile) { // another policy might have a check for it
+	if len(p.mutations)+len(p.late) > 0 { // another policy might have a check for them
 		i.dependOn(keys.Policy())
 	}
 	return i.stage(ctx, p)

@@ -249,6 +249,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A policy with many unknown keys took quadratic memory](policy-with-many-unknown-keys.md) | rules | fixed |
 | [Mistakes in a policy passed in silence, or were misnamed](policy-mistakes-pass-in-silence.md) | rules | fixed |
 | [An import replaced a file without its rule's check](import-skips-rule-check.md) | rules | fixed |
+| [An import could not be held to a required check](import-cannot-be-held-to-a-check.md) | checks | fixed |
 | [A search of the run's own files missed a changed ignore file](own-hit-ignores-ignore-files.md) | search | fixed |
 | [Another search paid for a stale one](repair-other-search-same-name.md) | search | fixed |
 | [`git grep` from a subfolder missed the rest](git-grep-from-a-subfolder.md) | search | fixed |
@@ -830,7 +831,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A rotation stopped a lone worker](rotation-stops-a-lone-worker.md) | operator | fixed |
 | [A restore forgot the limits on storage](restore-forgets-limits.md) | operator | fixed |
 | [A restored snapshot lands an ignored file](restored-snapshot-differs.md) | operator | fixed |
-| [A new or deleted file skips its rule's check](new-file-skips-rule-check.md) | rules | fixed, but for deletions |
+| [A new or deleted file skips its rule's check](new-file-skips-rule-check.md) | rules | fixed |
 | [A restored snapshot cannot be applied](restored-snapshot-cannot-be-applied.md) | operator | fixed |
 | [JSON with a byte order mark and a bare CR stopped merging](marked-json-with-cr-is-refused.md) | rules | fixed |
 | [A dashboard test expected cancelled runs to end in order](dashboard-test-expects-an-order.md) | other | fixed |

@@ -1,4 +1,4 @@
-# A new or deleted file skips its rule's check (fixed for new files)
+# A new or deleted file skips its rule's check
 
 **Who found it.** A tester of the operator's tools, a model that wrote none of the code.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Every file that a branch or an import writes gets its rule's check, whether or not it was there before. So no content reaches such a path unchecked, even by a deletion and then a creation, or by a rename. An import that writes any file now depends on the policy. One that needs a check is limited to 128 MiB, so a larger first import under such a policy is refused, and the changelog says to set the policy afterwards. A restore sets it last already.
 
-**Left open.** A deletion runs no check. Most checks read their file, so running one would make the file impossible to delete, and would stop a revert of the run that made it. That was decided from reading, and not tried.
+**Deletions.** They were first left out, since most checks read their file, which would then be impossible to delete. But that is what such a check declares, and the other choice let a run remove a file that its check needs. A deletion now counts, in a branch and at the gateway, and so does a rename away. The checks that `policy suggest` offers pass once their project's manifest is gone.
 
-**Test.** `faults/rules/new-file-skips-rule-check.sh`: a run, a rename, an import and a revert. Its case `delete` is expected to fail.
+**Test.** `faults/rules/new-file-skips-rule-check.sh`: a run, a rename, an import and a revert. Its case `delete` removes a file. `TestEveryCommitPassedItsChecksOnWhatLanded` crosses every kind of change with every route.

@@ -9,12 +9,12 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// RuleChecks returns the checks that the policy names for the files that the branch wrote, sorted.
+// RuleChecks returns the checks that the policy names for the files that the branch wrote or removed, sorted.
 func (b *Branch) RuleChecks() ([]string, error) {
 	return b.ruleChecks(func(string) bool { return true })
 }
 
-// RuleChecks returns those for the files that the check itself has written, and whether it has changed any file.
+// RuleChecks returns those for the files that the check itself has written or removed, and whether it has changed any file.
 func (c *Checkout) RuleChecks() (checks []string, changed bool, err error) {
 	files, err := c.ChangedFiles()
 	if err != nil {
@@ -46,22 +46,22 @@ func (b *Branch) ruleChecks(counts func(path string) bool) ([]string, error) {
 	return slices.Compact(checks), nil
 }
 
-// LacksRuleChecks reports whether the branch wrote a file whose rule has a check, though it was told that none would run.
+// LacksRuleChecks reports whether the branch changed a file whose rule has a check, though it was told that none would run.
 func (b *Branch) LacksRuleChecks() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return !b.options.RunsChecks && slices.ContainsFunc(b.entries, func(e *entry) bool {
-		return b.writes(e) && b.guess(e.path).Check != ""
+		return b.changesFile(e) && b.guess(e.path).Check != ""
 	})
 }
 
-// writes reports whether the branch leaves a file there that may land. Sealing tells which are scratch.
-func (b *Branch) writes(e *entry) bool {
-	return e.changed && e.file != nil && (e.wasFile() || b.sealed == nil || !b.sealed.scratch[e])
+// changesFile reports whether the branch removes a file there, or leaves one that may land. Sealing tells which are scratch.
+func (b *Branch) changesFile(e *entry) bool {
+	return e.changed && (e.wasFile() || e.file != nil && (b.sealed == nil || !b.sealed.scratch[e]))
 }
 
 func (b *Branch) hasRuleCheck(e *entry) bool {
-	return b.writes(e) && b.guess(e.path).Rule.Checked
+	return b.changesFile(e) && b.guess(e.path).Rule.Checked
 }
 
 // RuleOf returns what the policy says about a file. Nothing may be merged on its word.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -26,14 +27,15 @@ func Suggest(file string) merge.Rule {
 	return merge.Rule{}
 }
 
-// A doubt is what a format's file cannot tell, and a check that can.
-type doubt struct{ conflicts, check string }
+// A doubt is what a format's file cannot tell, and a check that can. That passes once the project's manifest is gone,
+// which is the file itself if none is named.
+type doubt struct{ conflicts, check, manifest string }
 
 var doubts = map[string]doubt{
-	"go.mod":           {"any two changes to requirements", "go build -o /dev/null ./..."},
-	"go.sum":           {"a removed line and any other change", "go build -o /dev/null ./..."},
-	"Cargo.lock":       {"any two changes that bring in crates", "cargo metadata --locked --format-version 1 >/dev/null"},
-	"requirements.txt": {`any two changes to pins that have no "# via" comments`, "python3 -m pip install --dry-run --ignore-installed -qr requirements.txt"},
+	"go.mod":           {"any two changes to requirements", "go build -o /dev/null ./...", ""},
+	"go.sum":           {"a removed line and any other change", "go build -o /dev/null ./...", "go.mod"},
+	"Cargo.lock":       {"any two changes that bring in crates", "cargo metadata --locked --format-version 1 >/dev/null", "Cargo.toml"},
+	"requirements.txt": {`any two changes to pins that have no "# via" comments`, "python3 -m pip install --dry-run --ignore-installed -qr requirements.txt", ""},
 }
 
 const aboutChecks = `# Some files cannot tell whether two changes agree. Those changes conflict, and the later run does its work again.
@@ -65,6 +67,8 @@ func Starter(files []string) string {
 			if dir := path.Dir(file); dir != "." {
 				check = "cd " + shellWord("./"+dir) + " && " + check
 			}
+			manifest := path.Join(path.Dir(file), cmp.Or(d.manifest, path.Base(file)))
+			check = "test -e " + shellWord("./"+manifest) + " || exit 0; " + check
 			table, line, _ := strings.Cut(Render([]Declaration{{Path: Literal(file), Rule: string(merge.Keys), Check: check}}), "\ncheck")
 			preface, tables = aboutChecks, append(tables, fmt.Sprintf("%s\n# With no check, %s conflict.\n# check%s", table, d.conflicts, line))
 		}
