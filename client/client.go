@@ -52,6 +52,7 @@ type Client struct {
 	answered   atomic.Bool
 	upgraded   atomic.Bool // a gateway of this version has answered
 	unsettled  unsettled
+	refusals   refusalBudget
 }
 
 // New returns a client. It connects when first used.

@@ -118,11 +118,21 @@ func (p *Pipeline) failed(run *pipelined, err error) {
 		run.retrier.failures = 0
 	}
 	delay, again := run.retrier.next(err)
-	if again && p.ctx.Err() == nil {
-		time.AfterFunc(delay, func() { p.dispatch(run) })
+	p.retry(run, err, delay, again)
+}
+
+func (p *Pipeline) retry(run *pipelined, err error, delay time.Duration, again bool) {
+	if !again || p.ctx.Err() != nil {
+		run.done(nil, run.retrier.outcome(run.request.Spec.Id, err))
 		return
 	}
-	run.done(nil, run.retrier.outcome(run.request.Spec.Id, err))
+	time.AfterFunc(delay, func() {
+		if delay, again := run.retrier.hold(err); again && delay == 0 {
+			p.dispatch(run)
+		} else {
+			p.retry(run, err, delay, again)
+		}
+	})
 }
 
 // admits reports whether a lane's gateway serves, and takes the token.
@@ -159,6 +169,7 @@ func (p *Pipeline) carry(l *lane) {
 				if l.gateway.end(err); err != nil {
 					p.failed(run, err)
 				} else {
+					p.client.refusals.served()
 					run.done(result, nil)
 				}
 			}

@@ -34,6 +34,7 @@ type retrier struct {
 	failures     int
 	failingSince time.Time
 	backoff      failover.Backoff
+	holds        failover.Backoff
 	// Some try may have taken effect, so no later refusal proves that the request did not.
 	uncertain bool
 	// Some gateway was up, though no sequencer signed for it.
@@ -105,6 +106,7 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 		err := r.tryAt(ctx, c.gateways[current], try)
 		if err == nil {
 			c.answered.Store(true)
+			c.refusals.served()
 			return nil
 		}
 		if own, ok := errors.AsType[visitError](err); ok {
@@ -131,11 +133,14 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 			return fmt.Errorf("%d tries broke off, and each had to start from nothing: %w", len(r.brokenAt), err)
 		}
 		delay, again := r.next(err)
+		for waits := again; waits; waits = again && delay > 0 {
+			if !sleep.For(ctx, delay) {
+				return contextError(ctx, last)
+			}
+			delay, again = r.hold(err)
+		}
 		if !again {
 			return err
-		}
-		if !sleep.For(ctx, delay) {
-			return contextError(ctx, last)
 		}
 	}
 }

@@ -47,7 +47,7 @@ const (
 // Bench is one trace on one cluster.
 type Bench struct {
 	Settings
-	// Client has the operator's token, and does not retry refusals.
+	// Client has the operator's token. What it does with a refusal is part of what is measured.
 	Client *client.Client
 	// Dial, unless nil, returns another client for an import or an export. It should wait when it is refused.
 	Dial   func() (*client.Client, error)
@@ -83,6 +83,9 @@ func (b *Bench) Judge(ctx context.Context, recording *Recording) (*Report, error
 	var err error
 	if recording.Head, err = b.Client.Head(ctx); err != nil {
 		return nil, err
+	}
+	if recording.Bookkeeping, err = findBookkeeping(ctx, b.Client, &recording.History); err != nil {
+		return nil, fmt.Errorf("read the log: %w", err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

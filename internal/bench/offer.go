@@ -229,6 +229,7 @@ func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) 
 		_, unknown := errors.AsType[*client.UnknownOutcomeError](err)
 		switch {
 		case err == nil:
+			record.AcceptedUs = o.acceptedUs(result.Receipt, record.EndedUs)
 			if complete(record, result); record.Outcome == api.Committed {
 				if o.latest.Store(record); o.Committed != nil {
 					o.Committed(record)
@@ -249,6 +250,12 @@ func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) 
 		o.outstanding.Done()
 	}
 	o.pipeline.Go(spec, answered)
+}
+
+// acceptedUs goes by the leader's clock. If that is ahead, the run's length still bounds the error.
+func (o *offering) acceptedUs(receipt *api.Receipt, endedUs int64) int64 {
+	length := time.Duration(receipt.EndedUnixNs - receipt.AcceptedUnixNs)
+	return max(min(time.Unix(0, receipt.AcceptedUnixNs).Sub(o.start).Microseconds(), endedUs-length.Microseconds()), 0)
 }
 
 // delayAfter is how long to wait before asking again for a run that got no answer.

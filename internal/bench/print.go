@@ -91,6 +91,9 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(out, "CPU per commit, in microseconds: %s\n", strings.Join(roles, ", "))
 	}
 	fmt.Fprintf(out, "Offered late by, in ms: %v\n", r.SendLag)
+	if r.Overload != nil {
+		r.Overload.print(out)
+	}
 	r.PrintFairness(out)
 	if r.Name == "tidewater" {
 		fmt.Fprintln(out, "\nThe headline's conditions:")

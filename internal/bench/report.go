@@ -27,6 +27,7 @@ type Report struct {
 	// SendLag is how late this tool offered runs. It is part of their added wait.
 	SendLag  Quantiles   `json:"send_lag_ms"`
 	Headline []Condition `json:"headline_conditions"`
+	Overload *Overload   `json:"overload,omitempty"`
 	*checker.Verdict
 }
 
@@ -67,6 +68,7 @@ func newReport(recording *Recording, verdict *checker.Verdict, plainP99 time.Dur
 	if report.Agents != Inline {
 		report.CPUUsPerCommit[agentsRole] = ratio(agentsUs, report.Committed)
 	}
+	report.Overload = measureOverload(recording)
 	report.Headline = report.conditions(plainP99)
 	return report
 }

@@ -66,8 +66,8 @@ type caller struct {
 	queuesIfBusy bool
 	// The caller is the Go client of an earlier release.
 	older bool
-	// The caller is the durable queue, with a run that is no campaign's.
-	waited bool
+	// The caller is the durable queue.
+	isQueue bool
 	// Set for a worker that asks to join, which is no tenant.
 	joinKey *api.JoinKey
 }

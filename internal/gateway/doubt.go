@@ -22,7 +22,7 @@ import (
 
 const (
 	// doubtGap is the rest after each search, which bounds the calls that one tenant's refusals cost.
-	doubtGap = 50 * time.Millisecond
+	doubtGap = 100 * time.Millisecond
 	// maxDoubts is how many of a tenant's refusals wait for the next search, before its requests wait too.
 	maxDoubts = 4096
 )

@@ -362,16 +362,17 @@ func (e *execution) awaitQueued(ctx context.Context) (*api.RunResult, error) {
 func (e *execution) queueInstead(ctx context.Context, failed error) (*api.RunResult, error) {
 	refusal, _ := errors.AsType[refused](failed)
 	spec := e.overflow
-	if spec == nil || !canQueue(spec) || spec.SizeVT() > limits.QueuedSpecSize ||
-		!api.WorkersAreBusy(refusal.GetQuota()) {
+	g, tenant := e.gateway, e.caller.roster.tenants[e.Request.Spec.Tenant]
+	if spec == nil || !api.WorkersAreBusy(refusal.GetQuota()) || e.parks && !hasRoomToWait(tenant.Name, spec) {
 		return nil, failed
 	}
-	g, tenant := e.gateway, e.caller.roster.tenants[e.Request.Spec.Tenant]
 	if err := g.checkQueueing(e.caller, tenant, spec); err != nil {
 		return nil, err
 	}
-	if _, err := g.askScheduler(ctx, tenant.Name, &pb.QueueCall{Call: &pb.QueueCall_Add{Add: spec}}); err != nil {
+	if _, err := g.askScheduler(ctx, tenant.Name, &pb.QueueCall{Call: &pb.QueueCall_Add{Add: spec}, Unhurried: e.parks}); err != nil {
 		return nil, err
+	} else if e.parks {
+		return nil, errStored
 	}
 	return e.awaitQueued(ctx)
 }

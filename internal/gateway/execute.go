@@ -16,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -32,7 +33,7 @@ type execution struct {
 	gateway *gateway
 	caller  *caller
 	dispatch.Run
-	quotas *tenantQuotas
+	place runPlace
 	// The last that was given the run.
 	worker *worker
 	// The same, for other threads, while its answer is awaited.
@@ -47,6 +48,8 @@ type execution struct {
 	// queued is set if the run comes from the durable queue. overflow is what to put there if the workers have no room.
 	queued   *queue.Start
 	overflow *api.RunSpec
+	// parks says that the caller waits for that by itself, once run has returned errStored.
+	parks bool
 }
 
 // admit checks a request and counts it against its tenant. The caller must then call run. It waits if the tenant has too many refusals in doubt.
@@ -75,12 +78,13 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	quotas := g.quotas.of(owned.Owner())
 	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant),
 		checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
-	if refusal == nil {
-		refusal = quotas.enterRun(time.Now(), request.Resent, who.waited)
-	}
 	var overflow *api.RunSpec
-	if who.queuesIfBusy {
+	if who.queuesIfBusy && canQueue(spec) && spec.SizeVT() <= limits.QueuedSpecSize {
 		overflow = spec
+	}
+	var place runPlace
+	if refusal == nil {
+		place, refusal = quotas.enterRun(time.Now(), request.Resent, overflow != nil, who.isQueue)
 	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
@@ -90,8 +94,9 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		}, nil
 	}
 	spec.Tenant = tenant.Name
-	return &execution{gateway: g, caller: who, overflow: overflow, quotas: quotas, Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{
+	return &execution{gateway: g, caller: who, overflow: overflow, place: place, Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{
 		Spec: spec, Detach: request.Detach, Operator: operator, Reviewed: who.operator && spec.Apply != nil, ConfigEpoch: who.roster.config.Epoch,
+		MayQueue: overflow != nil,
 	}}}, nil
 }
 
@@ -112,6 +117,8 @@ func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 		label, err = "refused", refusedAgain{refusal}
 	case isRefusal:
 		label = "refused"
+	case errors.Is(err, errStored): // its scheduler counts its end
+		label = "queued"
 	case err != nil:
 		label = "error"
 	case result.Receipt != nil:
@@ -128,13 +135,13 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 	spec := e.Request.Spec
 	if result, err := e.joinQueued(ctx); result != nil || err != nil {
 		if e.doubt == nil {
-			e.quotas.leaveRun()
+			e.place.leave()
 		}
 		return result, err
 	}
 	if e.doubt == nil {
 		result, err := e.resolve(ctx)
-		e.quotas.leaveRun()
+		e.place.leave()
 		if _, isRefusal := errors.AsType[refused](err); !isRefusal {
 			return result, err
 		}
@@ -173,8 +180,8 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 		return nil, invalid("%s", executed.Error)
 	case executed.Status == pb.Response_REFUSED:
 		refusal := refusalOf(executed.Refusal)
-		if e.queued == nil && (refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaSandboxes) {
-			e.quotas.throttle.Tighten(time.Now(), refusal.Refusal)
+		if api.WorkersAreBusy(refusal.Quota) {
+			e.place.throttle.Tighten(time.Now(), refusal.Refusal)
 		}
 		return nil, refusal
 	case executed.Output == nil && len(e.Request.Spec.Effects) > 0:
@@ -203,7 +210,7 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 		}
 	}
 	if e.Resent && e.worker == nil {
-		if refusal := e.quotas.throttle.Readmit(time.Now()); refusal != nil {
+		if refusal := e.place.throttle.Readmit(time.Now()); refusal != nil {
 			return nil, refused{refusal}
 		}
 	}

@@ -29,6 +29,7 @@ const (
 	forReads                 // of up to batchBytes
 	forLargeReads            // all others
 	forAnswers               // that no read has made room for
+	forWaiters               // the requests of streams whose runs are in the durable queue
 	uses
 )
 
@@ -48,6 +49,7 @@ func newPools(memory int64) *pools {
 		forCopies: budget.New(memory / 8), forLastCopies: budget.New(memory / 8), forRequests: budget.New(memory / 8),
 		forStreams: budget.New(memory / 16), forTransfers: budget.New(memory / 4),
 		forReads: budget.New(memory / 32), forLargeReads: budget.New(memory / 16), forAnswers: budget.New(memory / 32),
+		forWaiters: budget.New(memory / 16),
 	}
 }
 

@@ -222,7 +222,7 @@ func (p queuePorts) Live(ctx context.Context, tenant string, ids []string) ([]st
 
 // Run sends a queued run as its tenant's own token would.
 func (p queuePorts) Run(ctx context.Context, start queue.Start) (*api.Receipt, error) {
-	who := &caller{tenant: start.Spec.Tenant, roster: p.g.currentRoster(), waited: !start.Background}
+	who := &caller{tenant: start.Spec.Tenant, roster: p.g.currentRoster(), isQueue: true}
 	who.rules.Tenant = who.roster.tenants[who.tenant]
 	e, err := p.g.admit(who, &api.RunRequest{Spec: start.Spec, Resent: start.Resent})
 	if err != nil {
@@ -230,6 +230,9 @@ func (p queuePorts) Run(ctx context.Context, start queue.Start) (*api.Receipt, e
 	}
 	e.queued, e.Request.Background, e.Request.Restored = &start, start.Background, start.Restored
 	result, err := e.run(ctx)
+	if err == nil {
+		start.Answered(result)
+	}
 	return result.GetReceipt(), forQueue(err)
 }
 

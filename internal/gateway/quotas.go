@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/gateway/queue/follow"
 )
 
 // What one tenant may have under way at one gateway.
@@ -30,8 +31,11 @@ type tenantQuotas struct {
 	transfers            transfers
 	excessCalls, resends counted
 	runs                 counted
-	throttle             admission.Throttle
 	doubts               doubts
+	// Workers have less room for runs that may go to the durable queue, so those have a throttle of their own.
+	throttle, queueingThrottle admission.Throttle
+	follower                   follow.Follower
+	following                  sync.Once
 }
 
 func (q *quotas) of(tenant string) *tenantQuotas {
@@ -46,29 +50,36 @@ func (q *quotas) of(tenant string) *tenantQuotas {
 	return known.(*tenantQuotas)
 }
 
-// enterRun counts a run until leaveRun, or refuses it. One that has waited in the durable queue passes the throttle,
-// or its tenant's new runs would overtake it for as long as they kept coming.
-func (q *tenantQuotas) enterRun(now time.Time, resent, waited bool) error {
-	if err := q.runs.enter(); err != nil {
-		return err
-	}
-	switch {
-	case resent:
-		q.throttle.Adopt()
-	case waited:
-		q.throttle.Force()
-	default:
-		if refusal := q.throttle.Enter(now); refusal != nil {
-			q.runs.leave()
-			return refused{refusal}
-		}
-	}
-	return nil
+// A runPlace is one run under way.
+type runPlace struct {
+	runs     *counted
+	throttle *admission.Throttle
 }
 
-func (q *tenantQuotas) leaveRun() {
-	q.runs.leave()
-	q.throttle.Leave()
+// enterRun counts a run until its place is left, or refuses it. The durable queue sends only as many runs as workers
+// need, so no throttle holds back or counts those.
+func (q *tenantQuotas) enterRun(now time.Time, resent, mayQueue, fromQueue bool) (runPlace, error) {
+	if err := q.runs.enter(); err != nil {
+		return runPlace{}, err
+	}
+	place := runPlace{&q.runs, &q.throttle}
+	if fromQueue {
+		place.throttle = &admission.Throttle{}
+	} else if mayQueue {
+		place.throttle = &q.queueingThrottle
+	}
+	if resent {
+		place.throttle.Adopt()
+	} else if refusal := place.throttle.Enter(now); refusal != nil {
+		q.runs.leave()
+		return runPlace{}, refused{refusal}
+	}
+	return place, nil
+}
+
+func (p runPlace) leave() {
+	p.runs.leave()
+	p.throttle.Leave()
 }
 
 // counted admits a fixed number of things at once, and refuses more.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/batching"
+	"github.com/branchyard/branchyard/internal/gateway/queue/follow"
 )
 
 // maxUnsent is how many results may wait for a client that does not read, before its requests wait too.
@@ -20,12 +21,14 @@ func (g *gateway) RunMany(ctx context.Context, stream *connect.BidiStream[api.Ru
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	runs := &runStream{gateway: g, stream: stream, cancel: cancel, results: make(chan *api.RunResult, maxUnsent), idle: make(chan streamedRun)}
+	runs.parked = follow.NewGroup(ctx)
 	sent := make(chan error, 1)
 	go func() { sent <- runs.send() }()
 	err := runs.receive(ctx)
 	if err != nil {
 		cancel()
 	}
+	runs.unanswered.Wait()
 	close(runs.idle)
 	runs.runners.Wait()
 	close(runs.results)
@@ -42,13 +45,16 @@ type runStream struct {
 	idle    chan streamedRun
 	runners sync.WaitGroup
 	running atomic.Int64
+	// parked has the requests whose runs are in the durable queue. They have no goroutine.
+	parked     *follow.Group
+	unanswered sync.WaitGroup
 }
 
 type streamedRun struct {
-	tag       uint64
+	request   *api.RunRequest
 	execution *execution
-	// request counts one that is large, and is otherwise nil.
-	request *account
+	// large counts a request that is, and is otherwise nil.
+	large *account
 }
 
 func (s *runStream) receive(ctx context.Context) error {
@@ -77,25 +83,34 @@ func (s *runStream) receive(ctx context.Context) error {
 			if first := callerOf(ctx); who != first {
 				who.queuesIfBusy = first.queuesIfBusy
 			}
-			if run, err := s.admit(who, call, request); err != nil {
-				s.answer(resultOfError(request.Tag, request.Spec.GetId(), err))
-			} else {
-				s.start(ctx, run)
+			if s.unanswered.Add(1); !s.rejoin(ctx, who, request) {
+				s.take(ctx, who, request, !request.Detach)
 			}
 		}
 	}
 }
 
+// take starts a request on its way to its answer.
+func (s *runStream) take(ctx context.Context, who *caller, request *api.RunRequest, mayPark bool) {
+	run, err := s.admit(who, accountOf(ctx), request)
+	if err != nil {
+		s.answer(resultOfError(request.Tag, request.Spec.GetId(), err))
+		return
+	}
+	run.execution.parks = mayPark
+	s.start(ctx, run)
+}
+
 func (s *runStream) admit(who *caller, call *account, request *api.RunRequest) (run streamedRun, err error) {
-	run.tag = request.Tag
+	run.request = request
 	if size := request.SizeVT(); size > uncountedBytes {
-		run.request = call.another()
-		if err := run.request.hold(forRequests, int64(size)); err != nil {
+		run.large = call.another()
+		if err := run.large.hold(forRequests, int64(size)); err != nil {
 			return run, err
 		}
 	}
 	if run.execution, err = s.gateway.admit(who, request); err != nil {
-		run.request.release(forRequests)
+		run.large.release(forRequests)
 	}
 	return run, err
 }
@@ -109,21 +124,25 @@ func (s *runStream) start(ctx context.Context, run streamedRun) {
 	first := run
 	s.runners.Go(func() {
 		held := accountOf(ctx).another()
-		ctx := context.WithValue(ctx, accountKey{}, held)
+		own := context.WithValue(ctx, accountKey{}, held)
 		for run, more := first, true; more; run, more = <-s.idle {
 			s.running.Add(1)
-			result, err := run.execution.run(ctx)
+			result, err := run.execution.run(own)
 			s.running.Add(-1)
 			if err == nil {
 				err = held.holdAnswer(result.SizeVT())
 			}
-			if err != nil {
-				result = resultOfError(run.tag, run.execution.Request.Spec.Id, err)
+			switch e := run.execution; {
+			case err == nil:
+				result.Tag = run.request.Tag
+				s.answer(result)
+			case !errors.Is(err, errStored):
+				s.answer(resultOfError(run.request.Tag, e.Request.Spec.Id, err))
+			case !s.park(ctx, e.caller, e.Request.Spec.Tenant, run.request):
+				s.askAgain(ctx, e.caller, run.request)
 			}
-			result.Tag = run.tag
-			s.answer(result)
 			held.release(forReads)
-			run.request.release(forRequests)
+			run.large.release(forRequests)
 			first = streamedRun{} // or the goroutine would keep its request
 		}
 	})
@@ -131,6 +150,7 @@ func (s *runStream) start(ctx context.Context, run streamedRun) {
 
 // answer queues a small result. It writes any other itself, so that its memory is free on return.
 func (s *runStream) answer(result *api.RunResult) {
+	defer s.unanswered.Done()
 	if result.SizeVT() <= uncountedBytes {
 		s.results <- result
 		return

@@ -66,6 +66,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	queued.offer = &admission.Offer{
 		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Restart: request.Restart,
 		Background: request.Background, Bytes: request.SizeVT(), Repeatable: lifecycle.Repeatable(request.Spec) && len(request.Spec.GetReserve()) == 0,
+		Stored: request.Fence != nil, MayQueue: request.MayQueue,
 		Command: xxhash.Sum64String(strings.Join(request.Spec.GetCommand(), "\x00")),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {

@@ -111,37 +111,39 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant func(*serial)
 		kinds string
 	}{
-		"none":                    {func(s *serial) { s.history.Samples = []*Sample{sample(s, 2, 2), sample(s, 3, 3)} }, ""},
-		"a lost append":           {func(s *serial) { s.last().files["log/today"] = "dawn\n" }, "state"},
-		"half a rename":           {func(s *serial) { delete(s.last().files, "attic/6.txt") }, "state"},
-		"a killed run's file":     {func(s *serial) { s.last().files["stuck"] = "never\n" }, "state"},
-		"a crashed run's message": {func(s *serial) { s.last().messages["ash"] = []string{"never"} }, "state"},
-		"a crashed run's key":     {func(s *serial) { s.last().context["seen"] = "0" }, "state"},
-		"swapped messages":        {func(s *serial) { s.last().messages["elm"] = []string{"second", "sum 80"} }, "state"},
-		"a wrapped counter":       {func(s *serial) { s.last().counters["looks"] = big.NewInt(-9223372036854775804) }, "state"},
-		"a snapshot behind":       {func(s *serial) { s.history.Samples = []*Sample{sample(s, 3, 2)} }, "snapshot"},
-		"a torn failed attempt":   {func(s *serial) { s.record("fail").Witness++ }, "read"},
-		"a changed receipt":       {func(s *serial) { s.receipts["bump"]++ }, "receipt"},
-		"a forgotten receipt":     {func(s *serial) { delete(s.receipts, "stuck") }, "receipt"},
-		"no receipt":              {func(s *serial) { s.record("stuck").Outcome = Unknown }, "receipt"},
-		"a wrong exit code":       {func(s *serial) { s.record("fail").ExitCode = 70 }, "receipt"},
-		"no witness":              {func(s *serial) { s.record("rows").Witnessed = false }, "receipt"},
-		"a sixth abort":           {func(s *serial) { r := s.record("pins"); r.Attempts, r.ConflictAborts = 7, 6 }, "aborts"},
-		"giving up":               {func(s *serial) { r := s.record("stuck"); r.Outcome, r.Reason = api.Aborted, api.ReasonConflict }, "aborts"},
-		"one restart":             {func(s *serial) { s.record("pins").Attempts = 2 }, ""},
-		"two restarts":            {func(s *serial) { s.record("pins").Attempts = 3 }, "receipt"},
-		"interrupted by nothing":  {interrupted(1, "", fairness.LeaderLost), "receipt"},
-		"interrupted by a shard":  {interrupted(2, "", fairness.NoMajority), ""},
-		"interrupted too often":   {interrupted(3, "", fairness.NoMajority), "receipt"},
-		"another tenant's outage": {interrupted(1, "", fairness.NoMajority, "another"), "receipt"},
-		"more stops than listed":  {interrupted(3, "w", fairness.WorkersLost), "receipt"},
-		"one stopped worker":      {interrupted(1, "w", fairness.LeaderLost), ""},
-		"unlisted stops":          {interrupted(2, "w", fairness.LeaderLost), "receipt"},
-		"listed stops":            {interrupted(2, "w", fairness.WorkersLost), ""},
-		"others' workers stopped": {interrupted(1, "", fairness.WorkersLost), "receipt"},
-		"an excuse under a rule":  {func(s *serial) { s.record("pins").Excused = []string{"pins"} }, ""},
-		"an excuse with no edit":  {func(s *serial) { s.record("look").Excused = []string{"pins"} }, "read"},
-		"reads past the quota":    {func(s *serial) { s.history.ReadQuota = map[string]int{s.record("look").Tenant: 2} }, "quota"},
+		"none":                     {func(s *serial) { s.history.Samples = []*Sample{sample(s, 2, 2), sample(s, 3, 3)} }, ""},
+		"a lost append":            {func(s *serial) { s.last().files["log/today"] = "dawn\n" }, "state"},
+		"half a rename":            {func(s *serial) { delete(s.last().files, "attic/6.txt") }, "state"},
+		"a killed run's file":      {func(s *serial) { s.last().files["stuck"] = "never\n" }, "state"},
+		"a crashed run's message":  {func(s *serial) { s.last().messages["ash"] = []string{"never"} }, "state"},
+		"a crashed run's key":      {func(s *serial) { s.last().context["seen"] = "0" }, "state"},
+		"swapped messages":         {func(s *serial) { s.last().messages["elm"] = []string{"second", "sum 80"} }, "state"},
+		"a wrapped counter":        {func(s *serial) { s.last().counters["looks"] = big.NewInt(-9223372036854775804) }, "state"},
+		"a snapshot behind":        {func(s *serial) { s.history.Samples = []*Sample{sample(s, 3, 2)} }, "snapshot"},
+		"a torn failed attempt":    {func(s *serial) { s.record("fail").Witness++ }, "read"},
+		"a changed receipt":        {func(s *serial) { s.receipts["bump"]++ }, "receipt"},
+		"a forgotten receipt":      {func(s *serial) { delete(s.receipts, "stuck") }, "receipt"},
+		"no receipt":               {func(s *serial) { s.record("stuck").Outcome = Unknown }, "receipt"},
+		"a wrong exit code":        {func(s *serial) { s.record("fail").ExitCode = 70 }, "receipt"},
+		"no witness":               {func(s *serial) { s.record("rows").Witnessed = false }, "receipt"},
+		"a version of the queue's": {func(s *serial) { s.store(1) }, ""},
+		"a version beside that":    {func(s *serial) { s.store(2) }, "order"},
+		"a sixth abort":            {func(s *serial) { r := s.record("pins"); r.Attempts, r.ConflictAborts = 7, 6 }, "aborts"},
+		"giving up":                {func(s *serial) { r := s.record("stuck"); r.Outcome, r.Reason = api.Aborted, api.ReasonConflict }, "aborts"},
+		"one restart":              {func(s *serial) { s.record("pins").Attempts = 2 }, ""},
+		"two restarts":             {func(s *serial) { s.record("pins").Attempts = 3 }, "receipt"},
+		"interrupted by nothing":   {interrupted(1, "", fairness.LeaderLost), "receipt"},
+		"interrupted by a shard":   {interrupted(2, "", fairness.NoMajority), ""},
+		"interrupted too often":    {interrupted(3, "", fairness.NoMajority), "receipt"},
+		"another tenant's outage":  {interrupted(1, "", fairness.NoMajority, "another"), "receipt"},
+		"more stops than listed":   {interrupted(3, "w", fairness.WorkersLost), "receipt"},
+		"one stopped worker":       {interrupted(1, "w", fairness.LeaderLost), ""},
+		"unlisted stops":           {interrupted(2, "w", fairness.LeaderLost), "receipt"},
+		"listed stops":             {interrupted(2, "w", fairness.WorkersLost), ""},
+		"others' workers stopped":  {interrupted(1, "", fairness.WorkersLost), "receipt"},
+		"an excuse under a rule":   {func(s *serial) { s.record("pins").Excused = []string{"pins"} }, ""},
+		"an excuse with no edit":   {func(s *serial) { s.record("look").Excused = []string{"pins"} }, "read"},
+		"reads past the quota":     {func(s *serial) { s.history.ReadQuota = map[string]int{s.record("look").Tenant: 2} }, "quota"},
 		"a false read quota": {func(s *serial) {
 			r := s.record("stuck")
 			r.Outcome, r.Reason, s.history.ReadQuota = api.Aborted, api.ReasonReadQuota, map[string]int{r.Tenant: 1000}
@@ -166,6 +168,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			wantKinds(t, s.check(t), strings.Fields(bug.kinds)...)
 		})
 	}
+}
+
+// store adds some versions that change nothing, of which the last is known to be the queue's.
+func (s *serial) store(versions int) {
+	for range versions {
+		s.versions, s.history.Head = append(s.versions, s.last()), s.history.Head+1
+	}
+	s.history.Bookkeeping = []uint64{s.history.Head}
 }
 
 // interrupted forges a run's interruptions, and one fault in its last two seconds.

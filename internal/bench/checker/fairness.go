@@ -34,7 +34,7 @@ type describer struct {
 }
 
 func newDescriber(tenants []trace.Tenant, history *History) *describer {
-	d := &describer{History: history, tenants: map[string]int{}, landed: make([]*Record, len(history.Records)+1)}
+	d := &describer{History: history, tenants: map[string]int{}, landed: make([]*Record, len(history.Records)+len(history.Bookkeeping)+1)}
 	for i, tenant := range tenants {
 		d.tenants[tenant.ID] = i
 	}
@@ -81,7 +81,7 @@ func (d *describer) describe(r *Record, tenant int, run *fairness.Run) {
 	}
 	// A receipt that the sequencer wrote for a kill has no times, and does not say whether the run began.
 	if run.Started = run.Ended; run.Outcome == fairness.Landed || r.CPUUs > 0 || r.ConflictAborts > 0 {
-		run.Started = min(run.Arrived+microseconds(r.WaitedUs), run.Ended)
+		run.Started = min(max(run.Arrived+microseconds(r.WaitedUs), microseconds(r.AcceptedUs)), run.Ended)
 		d.describeWork(r, run)
 	}
 }

@@ -14,6 +14,8 @@ type History struct {
 	// Base is the version at which the workspace was the trace's initial one, and Head the last version.
 	Base uint64 `json:"base"`
 	Head uint64 `json:"head"`
+	// Bookkeeping has the versions at which the durable queue stored runs, in order.
+	Bookkeeping []uint64 `json:"-"`
 	// DurationUs is how long runs were offered.
 	DurationUs int64 `json:"duration_us"`
 	// PlainRetry says that runs asked for no protection from conflicts.
@@ -42,6 +44,8 @@ type Record struct {
 	ArrivalUs int64 `json:"arrival_us"`
 	SentUs    int64 `json:"sent_us"`
 	EndedUs   int64 `json:"ended_us"`
+	// AcceptedUs is when the leader accepted it. WaitedUs leaves out its time in the durable queue, or between refusals.
+	AcceptedUs int64 `json:"accepted_us,omitempty"`
 	// OwnUs is the think and burn time of one pass, and BurnUs the second alone.
 	OwnUs  int64 `json:"own_us"`
 	BurnUs int64 `json:"burn_us,omitempty"`

@@ -60,7 +60,7 @@ func replay(source trace.Source, history *History, verdict *Verdict) (_ *model, 
 	for _, sample := range r.samples {
 		judgeSample(sample, r.model, verdict)
 	}
-	if unexplained(r.version, history.Head, verdict); history.Head < r.version {
+	if r.unexplained(history.Head); history.Head < r.version {
 		verdict.Add(KindOrder, "", "version %d was acknowledged, but the head is %d", r.version, history.Head)
 	}
 	return r.model, err
@@ -89,13 +89,19 @@ func (r *replayer) advance(record *Record) {
 	if record.Version <= r.version {
 		r.verdict.Add(KindOrder, record.ID, "it committed at version %d, which is already taken", record.Version)
 	}
-	unexplained(r.version, record.Version-1, r.verdict)
+	r.unexplained(record.Version - 1)
 	r.version = record.Version
 }
 
-func unexplained(after, through uint64, verdict *Verdict) {
-	if through > after {
-		verdict.Add(KindOrder, "", "no committed receipt accounts for versions %d to %d", after+1, through)
+// unexplained judges the versions after the last commit, up to one.
+func (r *replayer) unexplained(through uint64) {
+	if through <= r.version {
+		return
+	}
+	from, _ := slices.BinarySearch(r.history.Bookkeeping, r.version+1)
+	to, _ := slices.BinarySearch(r.history.Bookkeeping, through+1)
+	if uint64(to-from) < through-r.version {
+		r.verdict.Add(KindOrder, "", "no committed receipt accounts for versions %d to %d", r.version+1, through)
 	}
 }
 

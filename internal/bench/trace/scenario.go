@@ -22,7 +22,7 @@ type Options struct {
 	Think *time.Duration `json:"think_ns,omitempty"`
 	// HotOnly makes every hot-files run edit the hot file and nothing else.
 	HotOnly bool `json:"hot_only,omitempty"`
-	// Flood is how many times its share the noisy tenant offers.
+	// Flood is how many times its share the noisy tenant offers, or how many times the capacity an overload is.
 	Flood float64 `json:"flood,omitempty"`
 	// Tenants is how many equal tenants share commit-path's runs.
 	Tenants int `json:"tenants,omitempty"`
@@ -51,6 +51,7 @@ var Scenarios = []Scenario{
 	{Name: "hot-files", Variants: hotVariants, Scale: 0.02, Duration: 15 * time.Second, generate: hotFiles},
 	{Name: "long-branches", Scale: 0.005, Duration: time.Minute, generate: longBranches},
 	{Name: "noisy-tenant", Variants: noisyVariants, Scale: 0.02, Duration: 2 * time.Minute, generate: noisyTenant},
+	{Name: Overload, Scale: 0.05, Duration: 140 * time.Second, generate: overload},
 	{Name: "wide-commits", Scale: 0.1, Duration: 20 * time.Second, generate: wideCommits},
 	{Name: "scramble", Scale: 1, Duration: 10 * time.Second, generate: scramble},
 	{Name: "random-mix", Scale: 0.01, Duration: time.Minute, generate: randomMix},
@@ -107,8 +108,8 @@ func (o *Options) check(scenario Scenario) error {
 		return errors.New("only hot-files and long-branches take a think time")
 	case o.HotOnly && o.Scenario != "hot-files":
 		return errors.New("only hot-files can keep to its hot file")
-	case o.Flood != 0 && o.Scenario != "noisy-tenant":
-		return errors.New("only noisy-tenant has a flood")
+	case o.Flood != 0 && o.Scenario != "noisy-tenant" && o.Scenario != Overload:
+		return errors.New("only noisy-tenant and overload have a flood")
 	case (o.Pace != 0 || o.Skew != nil) && o.Scenario != CodingAgents:
 		return errors.New("only coding-agents takes a pace and a skew")
 	case o.Pace != 0 && (o.Pace < minPace || !within(o.Pace, maxPace)):

@@ -59,13 +59,13 @@ Scenarios, with their default scale and duration:
 	flags.Float64Var(&f.scenario.Scale, "scale", 0, "multiplies the rate and the workspace's size")
 	flags.Int64Var(&f.scenario.Seed, "seed", 1, "determines the scenario's runs")
 	flags.DurationVar(&f.scenario.Duration, "duration", 0, "how long runs arrive")
-	flags.Float64Var(&f.scenario.Rate, "rate", 0, "runs a second, whatever the scale; for noisy-tenant, the cluster's capacity")
+	flags.Float64Var(&f.scenario.Rate, "rate", 0, "runs a second, whatever the scale; for noisy-tenant and overload, the cluster's capacity")
 	flags.StringVar(&f.scenario.Variant, "variant", "", "the hot file's rule, what the noisy tenant wastes, or how coding agents work")
 	flags.Float64Var(&f.scenario.Pace, "pace", 0, "coding-agents: multiplies every run's times, and keeps the number of live agents (default 1)")
 	flags.Float64Var(&f.skew, "skew", 0, "coding-agents: the Zipf exponent by which agents choose a project, below 1 (default 0.3)")
 	flags.DurationVar(&f.think, "think", 0, "think time in hot-files (default 200ms), or of the long runs in long-branches (default 1m)")
 	flags.BoolVar(&f.scenario.HotOnly, "hot-only", false, "hot-files: every run edits the hot file, and nothing else")
-	flags.Float64Var(&f.scenario.Flood, "flood", 0, "noisy-tenant: how many times its share the flood is (default 10)")
+	flags.Float64Var(&f.scenario.Flood, "flood", 0, "noisy-tenant: how many times its share the flood is (default 10); overload: how many times the capacity (default 2)")
 	flags.IntVar(&f.bench.Concurrency, "concurrency", defaultConcurrency, "commit-path: the number of agents")
 	flags.IntVar(&f.scenario.Tenants, "tenants", 0, "commit-path: the number of tenants that share the runs (default 1)")
 	flags.StringVar(&f.writeTrace, "write-trace", "", "save the scenario's trace to this `file`, and run nothing")
@@ -236,10 +236,7 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 	if err != nil {
 		return err
 	}
-	options.QueueIfBusy = new(false) // refusals are part of what it measures
-	offering := options
-	offering.NoRetryOnRefusal = true
-	if b.Client, err = client.New(offering); err != nil { // the command's own client touches the disk for each run
+	if b.Client, err = client.New(options); err != nil { // the command's own client touches the disk for each run
 		return err
 	}
 	defer b.Client.Close()

@@ -42,8 +42,8 @@ func (m *model) offerAs(offer Offer, count int, cost time.Duration) {
 		run := &modelRun{tenant: tenant, cost: cost, offered: m.ticks}
 		m.Offer(&Offer{
 			Tenant: tenant, Sandbox: offer.Sandbox, Detach: offer.Detach, Background: offer.Background, Command: offer.Command,
-			Repeatable: offer.Repeatable,
-			Refuse:     func(*pb.Refusal) { m.refused[tenant]++ },
+			Repeatable: offer.Repeatable, MayQueue: offer.MayQueue,
+			Refuse: func(*pb.Refusal) { m.refused[tenant]++ },
 			Start: func(ticket *Ticket) {
 				run.ticket, run.started, m.queue = ticket, m.ticks, append(m.queue, run)
 				m.longestQueue = max(m.longestQueue, len(m.queue))

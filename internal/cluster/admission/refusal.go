@@ -13,12 +13,19 @@ import (
 // Only a tenant that keeps asking for more than it gets is refused. A burst, as after a fault, is not: it may be as
 // long as the tenant's usual starts would clear in usualWait, plus the time for which the cluster has stood still,
 // and it may take up to longestWait to clear as long as it does not grow.
+//
+// A run that may go to the durable queue loses nothing by a refusal, so a queue that has stood for shortWait takes only
+// as many of those as it clears in that time. The backlog then waits where it costs nothing, and keeps no new run waiting.
+//
+// Each bound is for the whole worker, and is divided by weight among the tenants that wait. See journal/overload.md.
 
 const (
-	usualWait, longestWait = 200, 1200 // in ticks
-	// However few of its runs start, a tenant may queue this many, or this many while it has no place.
-	shortestQueue, shortestPlaceQueue = 2048, 32
-	mostExcused                       = 1 << 16
+	shortWait, usualWait, longestWait = 20, 200, 1200 // in ticks
+	// However few runs start, a worker may queue this many, or this many that may go to the durable queue.
+	shortestQueue, shortestMovableQueue = 2048, 128
+	// A tenant that has no place may queue this many.
+	shortestPlaceQueue = 32
+	mostExcused        = 1 << 16
 	// A tenant's runs may hold this much input.
 	inputBytes   = 512 << 20
 	retryAfterMs = 250
@@ -46,22 +53,61 @@ func (c *Controller) hasInputRoom(l *line, bytes int) bool {
 
 // refusal returns nil if a run may join a queue.
 func (c *Controller) refusal(q *queue, offer *Offer) *pb.Refusal {
-	l, least := q.line, shortestQueue
+	l := q.line
 	if l.bytes+offer.Bytes > inputBytes || !offer.Restart && !c.hasInputRoom(l, offer.Bytes) {
 		return &pb.Refusal{Quota: "input_bytes", RetryAfterMs: retryAfterMs, Detail: fmt.Sprintf(
 			"the runs of tenant %s hold %d MiB of commands and input on one worker", l.tenant, l.bytes>>20)}
 	}
+	most := c.queueLimit(q, shortestQueue, usualWait)
 	if !c.hasPlace(q) {
-		least = c.placesAhead(q)
+		most = max(c.placesAhead(q), c.starts(&q.started, usualWait))
 	}
 	ahead := q.foreground.size + q.unplaced - q.excused
-	if offer.Background {
-		ahead += q.background.size
+	switch {
+	case offer.Background:
+		ahead += q.stored.size + q.background.size
+	case offer.Stored:
+		ahead = q.stored.size
+	case offer.MayQueue && q.standing > shortWait:
+		most = min(most, c.queueLimit(q, shortestMovableQueue, shortWait))
 	}
-	if offer.Restart || ahead < max(least, int(q.started.at(c.progress)*float64(usualWait+c.stalled))) {
+	if offer.Restart || ahead < most {
 		return nil
 	}
 	return c.overShare(q)
+}
+
+// queueLimit returns how many runs a queue starts in some ticks, or else its part of what the worker does or of least.
+func (c *Controller) queueLimit(q *queue, least, ticks int) int {
+	weight := c.waitingWeight
+	if q.standing == 0 {
+		weight += q.line.weight
+	}
+	part := float64(max(least, c.starts(&c.started, ticks))) * min(q.line.weight/weight, 1)
+	return max(c.starts(&q.started, ticks), int(part), 1)
+}
+
+// starts returns how many runs start at a rate in some ticks, and in those that a stall has taken.
+func (c *Controller) starts(started *rate, ticks int) int {
+	return int(started.at(c.progress) * float64(ticks+c.stalled))
+}
+
+// countWaiting is called at each tick.
+func (c *Controller) countWaiting() {
+	c.waitingWeight = 0
+	for _, l := range c.active {
+		for i := range l.queues {
+			q := &l.queues[i]
+			if q.waited(c.progress) > backlogTicks {
+				q.standing = min(q.standing+1, usualTicks)
+			} else {
+				q.standing = max(q.standing-1, 0)
+			}
+			if q.standing > 0 {
+				c.waitingWeight += l.weight
+			}
+		}
+	}
 }
 
 func (c *Controller) overShare(q *queue) *pb.Refusal {

@@ -82,7 +82,7 @@ func (q *queue) likeliestSmall() (best candidate, found bool) {
 			consider(candidate{attempt: t, arrived: t.arrived, unlike: !placed[t.command]})
 		}
 	}
-	for _, from := range []*lane{&q.background, &q.foreground} {
+	for _, from := range []*lane{&q.background, &q.stored, &q.foreground} {
 		for _, offer := range from.offers {
 			if offer.Repeatable {
 				consider(candidate{offer: offer, arrived: offer.arrived, unlike: !placed[offer.Command]})

@@ -44,13 +44,6 @@ func (t *Throttle) over(now time.Time, underWay int) bool {
 	return since < throttleMemory && float64(underWay) >= float64(t.ceiling+1)*(1+throttleGrowth*since.Seconds())
 }
 
-// Force is Enter for a run that has waited in the durable queue. It takes the place of a new one.
-func (t *Throttle) Force() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.underWay++
-}
-
 // Adopt is Enter for a run that may be under way already, through another gateway. It brings its place with it.
 func (t *Throttle) Adopt() {
 	t.mutex.Lock()

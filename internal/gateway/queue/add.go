@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -26,6 +27,8 @@ const (
 	commitBytes = 256 << 10
 	// Single runs go to a new campaign after this many batches or runs, so that those which have ended can be deleted.
 	singlesBatches, singlesRuns = 1024, 1 << 16
+	// gatherTime is the gap between the commits of a backlog that keeps growing. Each costs as much as several runs.
+	gatherTime = time.Second
 )
 
 func (t *scheduler) createCampaign(name string) *campaign {
@@ -186,7 +189,12 @@ func (t *scheduler) queuedIn(id string) (Place, bool) {
 func (t *scheduler) pending(name, id string) (*campaign, schedule.Run, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, name := range append(t.campaignsWith(t.tenant, id), name) {
+	return t.pendingIn(append(t.campaignsWith(t.tenant, id), name), id)
+}
+
+// pendingIn finds a run that has not ended in some campaigns. The caller holds the mutex.
+func (t *scheduler) pendingIn(campaigns []string, id string) (*campaign, schedule.Run, bool) {
+	for _, name := range campaigns {
 		if c := t.openCampaign(name); c != nil {
 			if run, found := c.Find(id); found {
 				return c, run, true
@@ -324,7 +332,7 @@ type addition struct {
 }
 
 // add queues a single run. Whoever has the editLock stores all that wait, in one commit.
-func (t *scheduler) add(spec *api.RunSpec) error {
+func (t *scheduler) add(spec *api.RunSpec, unhurried bool) error {
 	a := &addition{line: schedule.Line{ID: spec.Id}}
 	spec.Id, spec.Tenant = "", ""
 	a.line.Spec, _ = spec.MarshalVT() // it has no field that can fail
@@ -333,7 +341,11 @@ func (t *scheduler) add(spec *api.RunSpec) error {
 	}
 	t.mutex.Lock()
 	t.additions = append(t.additions, a)
+	rest := gatherTime - t.runtime.Since(t.addedAt)
 	t.mutex.Unlock()
+	if unhurried && rest > 0 {
+		t.runtime.Sleep(t.ctx, rest)
+	}
 	release, err := t.edit(t.ctx, singlesPrefix)
 	if err != nil {
 		return err
@@ -350,7 +362,7 @@ func (t *scheduler) addWaiting() {
 	room, _ := t.room()
 	count := min(len(t.additions), max(room, 1), idsPerFind)
 	group := t.additions[:count:count]
-	t.additions = t.additions[count:]
+	t.additions, t.addedAt = t.additions[count:], t.runtime.Now()
 	t.mutex.Unlock()
 
 	release, err := t.claim(t.ctx, count, func(i int) string { return group[i].line.ID })

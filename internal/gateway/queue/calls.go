@@ -21,7 +21,7 @@ func (t *scheduler) answer(ctx context.Context, call *pb.QueueCall) (reply *pb.Q
 	var status *api.Campaign
 	switch kind := call.Call.(type) {
 	case *pb.QueueCall_Add:
-		err = t.add(kind.Add)
+		err = t.add(kind.Add, call.Unhurried)
 	case *pb.QueueCall_Start:
 		reply.Started, err = t.start(ctx, kind.Start)
 	case *pb.QueueCall_Get:
@@ -29,7 +29,11 @@ func (t *scheduler) answer(ctx context.Context, call *pb.QueueCall) (reply *pb.Q
 	case *pb.QueueCall_Control:
 		status, err = t.control(ctx, order{kind.Control.CloneVT(), call.ByTenant})
 	case *pb.QueueCall_Find:
-		reply.Runs, err = t.find(ctx, kind.Find)
+		if kind.Find.Follow != nil {
+			reply.Followed = t.follow(kind.Find.Follow)
+		} else {
+			reply.Runs, err = t.find(ctx, kind.Find)
+		}
 	case *pb.QueueCall_List:
 		reply.Campaigns = t.statuses()
 		reply.Runs, err = t.listRuns(int(kind.List.Runs))
@@ -129,6 +133,15 @@ func (t *scheduler) find(ctx context.Context, request *pb.FindQueued) ([]*api.Li
 	}
 	described, err := t.describe(c, run)
 	return []*api.LiveRun{described}, err
+}
+
+func (t *scheduler) follow(round *pb.Follow) *pb.Followed {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.followers.Answer(t.runtime.Now(), round, func(id string) bool {
+		_, _, pending := t.pendingIn(t.campaignsWith(t.tenant, id), id)
+		return pending
+	})
 }
 
 // watch returns a channel that is closed once a run has ended.

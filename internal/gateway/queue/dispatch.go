@@ -45,6 +45,7 @@ type flight struct {
 	campaign *campaign
 	run      schedule.Run
 	accepted bool
+	result   *api.RunResult
 	// sent is closed once the run is on its way to a worker, or has met a delay. ahead is that of the flight before.
 	ahead, sent chan struct{}
 }
@@ -118,6 +119,9 @@ func (t *scheduler) launch(f *flight) {
 		defer t.mutex.Unlock()
 		t.flights--
 		t.stopWaiting(f, receipt != nil)
+		if receipt != nil {
+			t.followers.Ended(t.runtime.Now(), f.run.ID, f.result)
+		}
 		t.settle(f.campaign, f.run, receipt)
 		if refusal.GetQuota() == api.QuotaPaused { // the next tick sends all that were withdrawn, in order
 			t.held = true
@@ -171,7 +175,7 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 		if err == nil {
 			receipt, err = t.cluster.Run(ctx, Start{
 				Spec: spec, Background: !isSingles(c.place.Campaign), Resent: resent, Restored: f.run.Restored,
-				Allowed: allowed, Sent: sent,
+				Allowed: allowed, Sent: sent, Answered: func(result *api.RunResult) { f.result = result },
 			})
 		}
 		sent()
@@ -256,6 +260,7 @@ func (t *scheduler) settle(c *campaign, run schedule.Run, receipt *api.Receipt) 
 		c.Return(run)
 	} else {
 		c.Ended(run, receipt)
+		t.followers.Ended(t.runtime.Now(), run.ID, nil)
 	}
 	if watcher := c.watchers[run.Number]; watcher != nil && receipt != nil {
 		close(watcher)

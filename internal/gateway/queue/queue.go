@@ -71,6 +71,8 @@ type Start struct {
 	Allowed func() *pb.Fence
 	// Sent is called once the run is on its way to a worker, ahead of whatever is sent later.
 	Sent func()
+	// Answered may be told of the whole result, for callers who wait.
+	Answered func(*api.RunResult)
 }
 
 // Refused says that nothing was accepted.
@@ -194,7 +196,8 @@ func (s *Service) Call(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply,
 	if !s.runtime.Receive(ctx, t.loaded) {
 		return nil, errMoved
 	}
-	if call.GetAdd() == nil { // the write of a single run is its own check
+	// The write of a single run is its own check, and a round that names no run is told only of receipts.
+	if round := call.GetFind().GetFollow(); call.GetAdd() == nil && (round == nil || len(round.Runs) > 0) {
 		if _, err := t.checkCurrent(ctx); err != nil {
 			return nil, errors.Join(errMoved, err)
 		}

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/cache"
+	"github.com/branchyard/branchyard/internal/gateway/queue/follow"
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -35,6 +37,8 @@ type scheduler struct {
 	open      []*campaign
 	editing   map[string]*editLock
 	additions []*addition
+	addedAt   time.Time // when some were last taken to be stored
+	followers follow.Book
 	caughtUp  bool // it knows every run that is live, so it may start more
 	reserved  int  // of the quota, for runs that are being stored
 	specs     *cache.Cache[specsKey, *specsRead]

@@ -1,0 +1,41 @@
+# Overload
+
+**Problem.** [A minute at twice the capacity collapsed a cluster](bugs/overload-never-ends.md). The target is that 90% of the capacity lands at two and five times it,
+and that new runs wait as before within 30 s of its end. No work may be dropped to get there.
+
+**The rule.** A run that waits must cost nothing while it waits, and must keep no newer run waiting.
+
+## Design
+
+| where a run can wait | bound | what is past it |
+| --- | --- | --- |
+| at a worker, if its caller asked to be refused | 10 s of the worker's starts, or 2,048 runs, divided by weight among the tenants that wait | refused |
+| at a worker, if it may be queued | the same for a burst. Once its tenant's queue has stood for a second: 1 s of starts, or 128 runs, divided alike | moved to the durable queue |
+| at a worker, on its way back from that queue | the scheduler's window, as before | stays stored |
+| in the durable queue | the quota `queued_runs` | refused |
+| its caller, on a stream | a sixteenth of the gateway's memory | refused, if its tenant has more than its part |
+| at a client, after a refusal | 1,000 repeats at once, 200 a second, and one for each request served | waits longer, within its patience |
+
+- **A tenant is always allowed what it starts itself in that time,** so the sum is at most twice the bound. One that is refused has more than its share of a window waiting.
+- **The gateway's throttle repeats a worker's refusals,** so most of a flood never reaches a worker. There are two for each tenant, or the short bound would get runs refused that cannot be moved.
+- **Moving is batched.** A scheduler stores a stream's runs once a second. Each commit of the queue costs an acceptance, a commit and an announcement to every gateway.
+  Single calls are stored at once, since a kill cannot find a run between its refusal and its commit.
+- **Waiting is batched** (`gateway/queue/follow`). A caller had two goroutines, and a call every 10 s that read a store. Now a gateway asks each tenant's scheduler ten times a second about all of them, and gets whole results.
+  A request that is sent again after a lost stream joins that with no call of its own. A scheduler of 0.5 does not answer the question, and its callers wait the old way.
+- **New runs go before stored ones,** which keep one turn in eight. This replaces the stored run's pass through the throttle.
+
+## Options that were weighed, and not built
+
+- *Refuse the excess.* Clients repeat a refusal for 30 s, so the load would outlast its cause by the whole of the target. And a burst would not land.
+- *One line for old and new.* Five times the capacity for a minute leaves 240 s of work, which takes eight minutes to clear beside half a load.
+- *Move the oldest, not the newest.* It reverses a batch's order, and the throttle can only meet the newest.
+- *Stop reading a stream whose backlog is too large.* An operator's stream carries all tenants.
+
+**A wrong first version** cut a queue only while its oldest run had waited a second. The cut brought that wait under a second, and so ended itself: 1,029 runs waited where 200 were meant to. A queue now counts the ticks for which it has stood.
+
+## `bench`
+
+It now uses the client's defaults. Two things followed for the checker.
+
+- The queue's commits take versions that no receipt has. `bench` asks the log about each such version, and accepts only those that the log leaves out.
+- `waited_us` has no time from before a run reached its worker. The judge would spread a moved run's CPU over its whole wait, so a run now starts no earlier than its acceptance.
