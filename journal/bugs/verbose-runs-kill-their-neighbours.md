@@ -15,4 +15,9 @@ That was not enough: the runs ended together, each read 8 MiB back to stage it, 
 One of those failures, in 3 runs, was of 3b989e24. The kills came after the other runs had ended, so the worker's own memory is the likely cause, but it was not traced. No fix was tried. It was first put down to overload alone, but then failed at a load of about 22. Side by side, it failed 3 of 4 runs at 3b989e24 and 1 of 4 at 2925db12, so it is older than the fixes between those.
 The script was then listed as a race that may fail. That took away its guard of the first fix, so it was undone, and the script must pass.
 
-**Test.** `limits/verbose-runs-kill-their-neighbours`, `TestLongOutputLeavesMemoryOrIsPaidFor`, `TestTenantsShareTheRoomForInput`.
+**Traced, and mended in part.** Heap profiles were taken while 100 such runs ended together, with three copies of the script on five busy cores. Of 427 MB live, 136 were the runs' last frames, 114 a second, encoded copy of those, and 72 buffers for reading batches back, of which each run made three sets.
+The stored form now encodes those frames as it is read, and the buffers are pooled. In turn with 0.5, the worker's peak was 848 to 1,116 MiB in six trials, against 1,126 to 1,151 in three, and a trial took 83 to 88 s, against 99 to 118. All nine passed. Of six earlier trials of 0.5, two lost the worker.
+
+What is left is the collector's target. About 400 MB is live, so the heap grows to twice that. Its limit is five eighths of the worker's memory, whatever the sandboxes hold, and `TrimHeap` comes late when the cores are full. A limit that follows the free memory should end the fault. It was not tried, since `HeapIsTight` reads the same limit to hold back runs.
+
+**Test.** `TestOutputThatWaitsToBeStagedIsNotHeldTwice`, `TestTheStoredFormStaysWhileOutputGoesOn`, `limits/verbose-runs-kill-their-neighbours`, `TestLongOutputLeavesMemoryOrIsPaidFor`, `TestTenantsShareTheRoomForInput`.

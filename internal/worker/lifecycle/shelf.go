@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
@@ -30,8 +31,9 @@ type shelf struct {
 // A batch is some frames in their stored form, which is the same alone as in the whole.
 type batch struct {
 	first, frames int
-	// memory is nil if it is in the file.
+	// memory and unshelved are nil if it is in the file.
 	memory       []byte
+	unshelved    *pb.Output // encoded at each read, so that its bytes are not held twice
 	offset, size int64
 	sum          uint32
 }
@@ -76,12 +78,21 @@ func (b *batch) drop() {
 	b.size = int64(len(b.memory))
 }
 
-// read checks the bytes, since the file is never synced, and a kernel that fails to write a page back tells no reader.
-func (b *batch) read(file io.ReaderAt) ([]byte, error) {
+// batchBuffers keeps the runs that end together from each making garbage of several times its output.
+var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// read returns the stored form, which lasts until the buffer is used again.
+// It checks the bytes, since the file is never synced, and a kernel that fails to write a page back tells no reader.
+func (b *batch) read(file io.ReaderAt, buffer *[]byte) ([]byte, error) {
 	if b.memory != nil {
 		return b.memory, nil
 	}
-	encoded := make([]byte, b.size)
+	*buffer = slices.Grow((*buffer)[:0], int(b.size))
+	encoded := (*buffer)[:b.size]
+	if b.unshelved != nil {
+		_, err := b.unshelved.MarshalToSizedBufferVT(encoded)
+		return encoded, err
+	}
 	if count, err := file.ReadAt(encoded, b.offset); count < len(encoded) || crc32.ChecksumIEEE(encoded) != b.sum {
 		return nil, cmp.Or(err, errors.New("the worker's disk gave back other output than was written"))
 	}
@@ -89,8 +100,8 @@ func (b *batch) read(file io.ReaderAt) ([]byte, error) {
 }
 
 // readOrDrop returns the stored form of a batch, which is dropped if the disk has lost it.
-func (s *shelf) readOrDrop(b *batch) []byte {
-	encoded, err := b.read(s.file)
+func (s *shelf) readOrDrop(b *batch, buffer *[]byte) []byte {
+	encoded, err := b.read(s.file, buffer)
 	if err != nil {
 		b.drop()
 		return b.memory
@@ -101,19 +112,34 @@ func (s *shelf) readOrDrop(b *batch) []byte {
 // from returns the frames from one that is shelved to the end of its batch.
 func (s *shelf) from(frame int) []*pb.Output_Frame {
 	b := &s.batches[slices.IndexFunc(s.batches, func(b batch) bool { return frame < b.first+b.frames })]
+	buffer := batchBuffers.Get().(*[]byte)
+	defer batchBuffers.Put(buffer)
 	var decoded pb.Output
-	_ = decoded.UnmarshalVT(s.readOrDrop(b)) // encodeFrames made it
+	_ = decoded.UnmarshalVT(s.readOrDrop(b, buffer)) // encodeFrames made it
 	return decoded.Frames[frame-b.first:]
 }
 
 // stored returns the stored form of all that is shelved, followed by some frames.
 func (s *shelf) stored(rest []*pb.Output_Frame) *io.SectionReader {
-	last := encodeFrames(rest)
-	size := int64(len(last))
+	buffer := batchBuffers.Get().(*[]byte)
+	defer batchBuffers.Put(buffer)
 	for i := range s.batches {
-		size += int64(len(s.readOrDrop(&s.batches[i])))
+		s.readOrDrop(&s.batches[i], buffer)
 	}
-	all := append(slices.Clone(s.batches), batch{memory: last, size: int64(len(last))})
+	all := slices.Clone(s.batches)
+	for len(rest) > 0 {
+		part := &pb.Output{}
+		for size := 0; size < batchBytes && len(rest) > 0; rest = rest[1:] {
+			// The frame may yet grow or be cut, but the bytes that it has now stay as they are.
+			part.Frames = append(part.Frames, &pb.Output_Frame{Stderr: rest[0].Stderr, Attempt: rest[0].Attempt, Data: rest[0].Data})
+			size += frameCost + len(rest[0].Data)
+		}
+		all = append(all, batch{unshelved: part, size: int64(part.SizeVT())})
+	}
+	var size int64
+	for _, b := range all {
+		size += b.size
+	}
 	return io.NewSectionReader(batchReader{s.file, all}, 0, size)
 }
 
@@ -131,9 +157,11 @@ type batchReader struct {
 }
 
 func (r batchReader) ReadAt(p []byte, offset int64) (count int, _ error) {
+	buffer := batchBuffers.Get().(*[]byte)
+	defer batchBuffers.Put(buffer)
 	for _, b := range r.batches {
 		if offset < b.size && count < len(p) {
-			encoded, err := b.read(r.file)
+			encoded, err := b.read(r.file, buffer)
 			if err != nil {
 				return count, err
 			}
