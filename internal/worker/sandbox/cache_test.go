@@ -40,11 +40,11 @@ func TestAFullCacheIsTrimmedForLaterCommandsOnly(t *testing.T) {
 		t.Fatal(err)
 	}
 	runner := newRunner(t, Options{})
-	expect(t, runner, withSmallCache(`cd "$XDG_CACHE_HOME"; mkdir d; echo kept >d/f; chmod 500 d; mkfifo pipe; ln -s "$1" out`,
+	expect(t, runner, withSmallCache(`cd /cache; mkdir d; echo kept >d/f; chmod 500 d; mkfifo pipe; ln -s "$1" out`,
 		filepath.Dir(outside)), "")
-	other := shell("ls -A /cache")
+	other := shell("find /cache -mindepth 1 -printf '%P\\n' | sort")
 	other.Tenant = "../test"
-	expect(t, runner, other, "")
+	expect(t, runner, other, ".pip\n.pip/http\n.pip/http-v2")
 
 	var live bytes.Buffer
 	first := withSmallCache(`cd /cache; head -c 2000000 /dev/zero >big; cat pipe; wc -c <big`)

@@ -1,15 +1,10 @@
 package sandbox
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
-	"fmt"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -20,8 +15,6 @@ var defaultEnvironment = []string{
 	"USER=agent",
 	"LANG=C.UTF-8",
 	agent.SocketVariable + "=" + confine.SocketPath,
-	"XDG_CACHE_HOME=" + confine.Cache,
-	"GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules,
 	"PYTHONPATH=" + confine.PythonDir,
 	// Otherwise importing a module would write bytecode into the workspace.
 	// A cache in /tmp would hide the standard library's, which every run would then compile again.
@@ -56,20 +49,6 @@ func proxyEnvironment(imageEnv []string) []string {
 	}
 }
 
-// goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too
-// old to start one gets a cache of its own. A check's cache is its own already, and a caller that sets GOCACHEPROG
-// has chosen to do without the program.
-func goCacheEnvironment(command *Command) []string {
-	const shared = confine.Cache + "/" + buildcache.GoBuild
-	setsProgram := func(pair string) bool { return strings.HasPrefix(pair, "GOCACHEPROG=") }
-	if command.ColdCache || slices.ContainsFunc(command.Env, setsProgram) {
-		return []string{"GOCACHE=" + shared, "GOCACHEPROG="}
-	}
-	// Go knows its compiler only by its version. An image's folder is named after its digest.
-	program := fmt.Sprintf("%s %s %s %x", confine.GoCacheProgram, shared, rand.Text(), sha256.Sum256([]byte(command.Rootfs)))
-	return []string{"GOCACHE=" + buildcache.PrivateGoCache, "GOCACHEPROG=" + program}
-}
-
 // javaProxyOptions say the same to the JVM, which reads no variable about proxies. The last is for Maven 3.9 and later.
 var javaProxyOptions = "-Dhttps.proxyHost=" + strings.Replace(confine.ProxyAddress, ":", " -Dhttps.proxyPort=", 1) +
 	" -Dhttp.nonProxyHosts=localhost|*.localhost|sandbox|127.*|0.0.0.0|[::1]" +
@@ -77,9 +56,16 @@ var javaProxyOptions = "-Dhttps.proxyHost=" + strings.Replace(confine.ProxyAddre
 
 // environment returns the program's variables, each name once with its last value.
 func environment(command *Command) []string {
-	lists := [][]string{defaultEnvironment, imageEnvironment(command.ImageEnv), nil, goCacheEnvironment(command), command.Env}
+	image, root := command.ImageEnv, rootWord(command)
+	if !command.ColdCache {
+		image = unshared(image)
+	}
+	var proxy []string
 	if command.Proxy != nil {
-		lists[2] = proxyEnvironment(command.ImageEnv)
+		proxy = proxyEnvironment(image)
+	}
+	lists := [][]string{
+		defaultEnvironment, cacheEnvironment(command, root), imageEnvironment(image), proxy, goCacheEnvironment(command, root), command.Env,
 	}
 	const usualCount = 32
 	pairs, positions := make([]string, 0, usualCount), make(map[string]int, usualCount)

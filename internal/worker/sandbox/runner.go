@@ -188,7 +188,11 @@ func (r *Runner) Close() error {
 	r.pool.evict(func(*sandbox) bool { return true })
 	r.launcher.stop()
 	r.disk.Close()
-	return r.groups.Close()
+	err := r.groups.Close()
+	if err := r.caches.Close(); err != nil {
+		r.log.Warn("the build caches will not outlast a restart of the machine", "error", err)
+	}
+	return err
 }
 
 // acquire returns a sandbox that is ready for a command. The caller must release it, and call leaveCache.

@@ -23,8 +23,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
-// GoBuild is the name of Go's build cache in a folder.
-const GoBuild = "go-build"
+// GoBuild and Ccache are the names of Go's build cache and of ccache's in a folder.
+const GoBuild, Ccache = "go-build", "ccache"
 
 // temporary holds every folder but the agents' current ones. None of them outlives the worker's process.
 const temporary = "tmp"
@@ -75,6 +75,9 @@ func Open(dir string) (*Caches, error) {
 		return nil, err
 	}
 	c := &Caches{Dir: dir, tenants: map[string]*tenant{}}
+	if err := c.takeOver(); err != nil {
+		return nil, err
+	}
 	left, err := os.ReadDir(filepath.Join(dir, temporary))
 	for _, entry := range left {
 		c.unused = append(c.unused, filepath.Join(dir, temporary, entry.Name()))
@@ -106,7 +109,26 @@ func (c *Caches) Shared(tenant string) (string, error) {
 	defer c.mu.Unlock()
 	path := c.sharedPath(tenant)
 	resetAccess(path)
-	return path, MakeForAgents(path)
+	if err := MakeForAgents(path); err != nil {
+		return "", err
+	}
+	makePipDownloads(path)
+	return path, nil
+}
+
+// makePipDownloads may fail, as on a full disk. Pip then does without them.
+func makePipDownloads(shared string) {
+	top, err := os.OpenRoot(shared)
+	if err != nil {
+		return
+	}
+	defer top.Close()
+	for _, folder := range confine.PipDownloads {
+		if _, err := top.Lstat(folder); err != nil && top.MkdirAll(folder, 0o700) == nil && os.Geteuid() == 0 {
+			_ = top.Lchown(filepath.Dir(folder), confine.NobodyID, confine.NobodyID)
+			_ = top.Lchown(folder, confine.NobodyID, confine.NobodyID)
+		}
+	}
 }
 
 // resetAccess takes back what agents, which own a shared folder, did to its mode and to the modes that new files get in it.

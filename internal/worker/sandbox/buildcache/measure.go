@@ -23,12 +23,14 @@ type usage struct {
 	read   bool
 	// changedNs is when one of its files was last written, or a name was added to one of its folders or removed.
 	changedNs int64
+	// hasContent is set if one of its files or links is not empty.
+	hasContent bool
 }
 
 func (u *usage) add(other usage) {
 	*u = usage{
 		u.bytes + other.bytes, max(u.usedNs, other.usedNs), u.read || other.read,
-		max(u.changedNs, other.changedNs),
+		max(u.changedNs, other.changedNs), u.hasContent || other.hasContent,
 	}
 }
 
@@ -70,6 +72,7 @@ func measureEntry(dir *os.Root, info fs.FileInfo, most int64, depth int) usage {
 	if !info.IsDir() {
 		accessed, modified := stat.Atim.Nano(), stat.Mtim.Nano()
 		own.usedNs, own.read = max(accessed, modified), accessed > modified
+		own.hasContent = info.Size() > 0
 		if info.Mode().IsRegular() && own.read && accessed > stat.Ctim.Nano() {
 			// Under relatime the kernel notes only the first read since the inode changed. This has it note the next.
 			_ = dir.Chtimes(info.Name(), time.Unix(0, accessed), time.Time{})

@@ -16,8 +16,6 @@ const (
 	maxRetries = 12
 	// stale is how long a part may go unused before all others are preferred to it.
 	stale = 24 * time.Hour
-	// ccache is the folder that ccache takes by default.
-	ccache = "ccache"
 )
 
 // A part is a file or tree that a trim keeps or drops whole, since a tool may not survive holes in what it has
@@ -98,7 +96,7 @@ func kindOf(path []string, info fs.FileInfo) entryKind {
 	switch {
 	case !info.IsDir() || len(path) >= maxDepth:
 		return indivisible
-	case path[0] == GoBuild && len(path) <= 2, path[0] == ccache:
+	case path[0] == GoBuild && len(path) <= 2, path[0] == Ccache:
 		return divisible
 	case inModules && len(path) > 2 && path[1] == "cache" && path[2] == "download":
 		return divisible

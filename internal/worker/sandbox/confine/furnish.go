@@ -79,6 +79,7 @@ func (p *plan) mountScratch(bytes uint64, onDisk bool) {
 	const bytesPerInode, spareInodes = 4096, 16
 	p.mount(mounting{"scratch", scratch, "tmpfs", inert | unix.MS_NOATIME, fmt.Sprintf("mode=755,size=%d,nr_inodes=%d", bytes, bytes/bytesPerInode+spareInodes)})
 	p.makeForAgent(sharedMemory)
+	p.makePipCache()
 	for i, folder := range TemporaryFolders {
 		if onDisk {
 			p.add("link "+inMemory[i], unix.SYS_SYMLINKAT, folder, unix.AT_FDCWD, inMemory[i])

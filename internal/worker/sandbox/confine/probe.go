@@ -56,7 +56,7 @@ func (p *prober) describe(path string) {
 func probeScratch(a *arena, onDisk bool) probe {
 	p := newProber(a, 2048)
 	p.add("statfs "+scratch, unix.SYS_STATFS, scratch, p.room(int(unsafe.Sizeof(unix.Statfs_t{}))))
-	paths := []string{scratch, sharedMemory, SocketPath}
+	paths := []string{scratch, sharedMemory, SocketPath, PipCache}
 	if !onDisk {
 		paths = append(paths, inMemory...)
 	}

@@ -1,0 +1,76 @@
+package sandbox
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// No run may change what another lands. Every run has its project at the same path, so a cache that a tool names by
+// path would do that. Only the variables here lead to the folder that agents share, and each leads to a cache that is
+// keyed by content. Before you add one, see journal/what-runs-share.md.
+
+// ownCaches is where an agent's tools keep every other cache.
+const ownCaches = confine.Home + "/.cache"
+
+// cacheEnvironment leads tools to their caches. An image's variables and the command's own prevail.
+func cacheEnvironment(command *Command, root string) []string {
+	const modules = "GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules
+	if command.ColdCache { // all of its cache is its own
+		return []string{"XDG_CACHE_HOME=" + confine.Cache, modules}
+	}
+	return []string{
+		"XDG_CACHE_HOME=" + ownCaches, modules, "PIP_CACHE_DIR=" + confine.PipCache,
+		// Its own folder also has its settings, and hashes by inode. This shares results alone.
+		"CCACHE_REMOTE_STORAGE=file:" + confine.Cache + "/" + buildcache.Ccache + "/" + root,
+		// Otherwise it would miss a new header that hides another, and know a compiler by its size and time.
+		"CCACHE_NODIRECT=1", "CCACHE_COMPILERCHECK=content",
+	}
+}
+
+// rootWord tells roots apart, for tools that know too little of their compiler. An image's folder is named after its digest.
+func rootWord(command *Command) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(command.Rootfs)))
+}
+
+// goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too
+// old to start one gets a cache of its own. A check's cache is its own already, and a caller that sets GOCACHEPROG
+// has chosen to do without the program.
+func goCacheEnvironment(command *Command, root string) []string {
+	const shared = confine.Cache + "/" + buildcache.GoBuild
+	setsProgram := func(pair string) bool { return strings.HasPrefix(pair, "GOCACHEPROG=") }
+	if command.ColdCache || slices.ContainsFunc(command.Env, setsProgram) {
+		return []string{"GOCACHE=" + shared, "GOCACHEPROG="}
+	}
+	program := fmt.Sprintf("%s %s %s %s", confine.GoCacheProgram, shared, rand.Text(), root)
+	return []string{"GOCACHE=" + buildcache.PrivateGoCache, "GOCACHEPROG=" + program}
+}
+
+// unshared returns an image's variables with their paths in /cache moved to the run's own caches. In the container
+// that they were written for, nobody else has that folder. A list of places to search keeps the shared one too.
+func unshared(pairs []string) []string {
+	pairs = slices.Clone(pairs)
+	for i, pair := range pairs {
+		if !strings.Contains(pair, confine.Cache) {
+			continue
+		}
+		name, value, _ := strings.Cut(pair, "=")
+		paths := strings.Split(value, ":")
+		for j, path := range paths {
+			if !strings.HasPrefix(path+"/", confine.Cache+"/") {
+				continue
+			}
+			paths[j] = ownCaches + strings.TrimPrefix(path, confine.Cache)
+			if name == "PATH" || name == "PYTHONPATH" {
+				paths[j] += ":" + path
+			}
+		}
+		pairs[i] = name + "=" + strings.Join(paths, ":")
+	}
+	return pairs
+}

@@ -1,0 +1,57 @@
+package sandbox
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+func TestOnlyKnownCachesAreShared(t *testing.T) {
+	image := []string{
+		"XDG_CACHE_HOME=/cache", "PIP_CACHE_DIR=/cache/pip", "CARGO_TARGET_DIR=/cache/target", "OUT=/cache", "LIBS=/usr/lib:/cache/lib",
+	}
+	for _, command := range []*Command{{}, {ImageEnv: image}} {
+		var shared []string
+		for _, pair := range environment(command) {
+			if name, value, _ := strings.Cut(pair, "="); strings.Contains(value, confine.Cache) {
+				shared = append(shared, name)
+			}
+		}
+		if want := []string{"GOMODCACHE", "CCACHE_REMOTE_STORAGE", "GOCACHEPROG"}; !slices.Equal(shared, want) {
+			t.Errorf("with the image's %q, %q lead to the shared cache, want %q", command.ImageEnv, shared, want)
+		}
+	}
+}
+
+func TestAnImagesPathsInTheCacheAreTheRunsOwn(t *testing.T) {
+	image := []string{"VENV=/cache/venv", "PATH=/cache/venv/bin:/bin", "OTHER=/caches:/var/cache/x"}
+	for command, wants := range map[*Command][]string{
+		{ImageEnv: image}: {
+			"VENV=/home/agent/.cache/venv", "PATH=" + confine.BinaryDir + ":/home/agent/.cache/venv/bin:/cache/venv/bin:/bin", image[2],
+		},
+		{ImageEnv: image, Env: image[:1]}:  {image[0]},
+		{ImageEnv: image, ColdCache: true}: {image[0], "XDG_CACHE_HOME=/cache"},
+	} {
+		for _, want := range wants {
+			if got := environment(command); !slices.Contains(got, want) {
+				t.Errorf("%q lacks %q", got, want)
+			}
+		}
+	}
+}
+
+func TestOfPipsCachesOnlyTheDownloadsAreShared(t *testing.T) {
+	runner := newRunner(t, Options{})
+	const fill = `cd "$PIP_CACHE_DIR"; for folder in http http-v2 wheels; do mkdir -p $folder/a && touch $folder/a/b; done`
+	const look = `cd "$PIP_CACHE_DIR"; echo http/a/* http-v2/a/* $(find . -path "./wheels/*" -type f)`
+	kill := background(t, runner, shell(fill+"; echo; sleep 1000"))
+	expect(t, runner, shell(look), "http/a/b http-v2/a/b")
+	kill()
+	settle(runner)
+	runner.pool.evict(func(*sandbox) bool { return true })
+	expect(t, runner, shell(fill+"; "+look), "http/a/b http-v2/a/b ./wheels/a/b")
+	settle(runner)
+	expect(t, runner, shell(look), "http/a/b http-v2/a/b")
+}
