@@ -500,6 +500,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A rule's new check was skipped](new-rule-check-is-skipped.md) | checks | fixed |
 | [A test poisoned the required check's cache](landed-test-poisons-the-check.md) | checks | fixed |
 | [A trimmed cache shared its files with the old one](trimmed-cache-shares-files-with-old-one.md) | checks | fixed |
+| [A dry run's output landed in another run's commit](state-named-by-path-is-shared.md) | sandbox | fixed |
+| [A power cut emptied cached files](power-cut-empties-cached-files.md) | sandbox | fixed |
 | [An agent got another's test result](cached-test-misses-a-library.md) | checks | fixed |
 | [`go clean` left cached tests](go-clean-leaves-cached-tests.md) | checks | fixed |
 | [A long refresh hid a dropped edit](long-refresh-hides-a-dropped-edit.md) | clients | fixed |
