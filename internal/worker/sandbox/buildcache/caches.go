@@ -23,8 +23,11 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
-// GoBuild and Ccache are the names of Go's build cache and of ccache's in a folder.
-const GoBuild, Ccache = "go-build", "ccache"
+// The names of Go's build cache and of ccache's in a folder.
+const (
+	GoBuild = "go-build"
+	Ccache  = "ccache"
+)
 
 // temporary holds every folder but the agents' current ones. None of them outlives the worker's process.
 const temporary = "tmp"
