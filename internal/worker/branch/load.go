@@ -14,16 +14,18 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
 
-// Load gives a new branch the version, reads, changes and times of a saved one. Its debts are untold.
+// Load gives a new branch the version, reads, changes and times of a saved one, for the same programs to go on with.
 // It needs Options.Resumes.
 func (b *Branch) Load(saved *pb.SavedBranch) error {
 	defer b.leave()
 	if err := b.enter(nil); err != nil {
 		return err
 	}
-	err := b.load(saved, &ScratchTimes{inPlace: true})
-	b.options.Version, b.refreshes = saved.Origin, saved.Refreshes
-	return err
+	if err := b.load(saved, &ScratchTimes{inPlace: true}); err != nil {
+		return err
+	}
+	b.loadSession(saved)
+	return nil
 }
 
 // Resume is Load, and then moves the branch to the head, merging its edits under their rules. If any read is stale,

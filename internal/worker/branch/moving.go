@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // What an open branch takes to another worker, beside what Save returns
@@ -27,6 +28,28 @@ func MayInterrupt(ctx context.Context) bool { return ctx.Value(interruptibleKey{
 
 // SetMoving says whether Save is for a move. It then takes a sealed branch too, since only one of the two can land.
 func (b *Branch) SetMoving(moving bool) { b.moving.Store(moving) }
+
+// saveSession adds what holds only for the programs that have used the branch. Load takes that, and Resume does not.
+func (b *Branch) saveSession(saved *pb.SavedBranch) {
+	saved.Origin, saved.Refreshes = b.options.Version, b.refreshes
+	if !b.moving.Load() {
+		return
+	}
+	saved.Looks, saved.Told, saved.Looked, saved.DroppedBy = b.looks, !b.untold, slices.Sorted(maps.Keys(b.looked)), maps.Clone(b.droppedBy)
+	for i, d := range b.forgotten {
+		if d.reported != nil {
+			saved.Debts[i].Reported = withoutContent(d.reported)
+		}
+	}
+}
+
+func (b *Branch) loadSession(saved *pb.SavedBranch) {
+	b.options.Version, b.refreshes = saved.Origin, saved.Refreshes
+	b.looks, b.untold, b.looked, b.droppedBy = saved.Looks, b.untold && !saved.Told, setOf(saved.Looked), saved.DroppedBy
+	for i, d := range b.forgotten {
+		d.reported = saved.Debts[i].Reported
+	}
+}
 
 // Counted returns the keys of Options.Counted.
 func (b *Branch) Counted() []keys.Key {

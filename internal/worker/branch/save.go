@@ -40,7 +40,6 @@ func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedB
 	}
 	saved := &pb.SavedBranch{
 		Version: b.version, OtherReads: slices.Clone(b.otherReads), CountedReads: counted,
-		Origin: b.options.Version, Refreshes: b.refreshes,
 		OwnMailboxes: b.data.ownNames(), Awaited: slices.Sorted(maps.Keys(b.data.awaited)),
 		Excused: slices.Sorted(maps.Keys(b.excused)),
 		Listed:  slices.Sorted(maps.Keys(b.listed)),
@@ -71,6 +70,7 @@ func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedB
 		position := slices.Index(b.searches, d.search) + 1
 		saved.Debts = append(saved.Debts, &pb.SavedDebt{Stale: SaveStale(d.Stale)[0], Search: uint32(position)})
 	}
+	b.saveSession(saved)
 	return saved, nil
 }
 

@@ -18,15 +18,12 @@ import (
 
 // runAgent returns nil if the agent wants its changes to land, or has landed them.
 func (s *session) runAgent() error {
-	if s.applying() != nil {
-		return s.runApply()
-	}
-	s.ownMessage.Store("")
-	s.author.Store("")
-	if err := s.restore(); err != nil {
+	if err := s.begin(s.nextSource()); err != nil {
 		return err
 	}
 	switch {
+	case s.applying() != nil:
+		return s.runApply()
 	case s.script != nil:
 		s.stopAgent = func() {} // a script returns by itself once it has submitted
 		steps := s.script.InAttempt(s.attempt.Load().Attempt)

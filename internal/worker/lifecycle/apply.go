@@ -67,15 +67,15 @@ func (s *session) keepForApply() error {
 
 // storeExplored lets a restart of the run begin with the second part.
 func (s *session) storeExplored() error {
-	saved := s.describeRun()
-	saved.Format, saved.Move = newerFormat, &pb.SavedMove{Explored: s.work.encoded, Ignored: uint32(s.work.ignored.Files)}
-	for _, name := range s.work.ignored.Names {
-		saved.Move.IgnoredPaths = append(saved.Move.IgnoredPaths, []byte(name))
+	all, err := s.save(withoutRest|withoutBranch, nil, nil)
+	if err != nil {
+		return err
 	}
+	saved, work := all.Saved, s.work.save()
+	saved.Format, saved.Move = newerFormat, &pb.SavedMove{Explored: work.Encoded, Ignored: work.Ignored, IgnoredPaths: work.IgnoredPaths}
 	s.Output.flush()
 	s.Output.save(saved.Move)
 	s.Output.release()
-	saved.Branch, saved.Stale = &pb.SavedBranch{Version: s.effects.Fork}, nil
 	if s.origin.current == "" { // the restart's request has it all
 		saved.Sandbox = nil
 	}
@@ -86,29 +86,22 @@ func (s *session) storeExplored() error {
 	return s.amend(s.ctx, &pb.Amend{Snapshot: id, SnapshotSerial: serial, ExploredAt: new(s.effects.Fork)})
 }
 
-// resumeExplored goes on from what storeExplored stored.
-func (s *session) resumeExplored(saved *pb.SavedRun) error {
+// openExplored returns the progress that storeExplored stored.
+func (s *session) openExplored(saved *pb.SavedRun) (*pb.MovingRun, error) {
 	kept := &pb.Kept{}
 	if err := cmp.Or(kept.UnmarshalVTUnsafe(pb.KeptMessage(saved.Move.Explored)), s.pin(saved.Branch.Version)); err != nil {
-		return err
+		return nil, err
 	}
-	ignored := branch.Ignored{Files: int(saved.Move.Ignored)}
-	for _, name := range saved.Move.IgnoredPaths {
-		ignored.Names = append(ignored.Names, string(name))
-	}
-	w, err := s.encodeWork(kept, ignored)
-	if err == nil {
-		err = s.host.Memory.For(s.spec.Tenant).Take(int64(len(w.encoded)))
-	}
-	if err != nil {
-		return err
-	}
-	s.holdWork(w)
-	if err := s.adopt(saved); err != nil {
-		return err
-	}
+	w, err := s.encodeWork(kept, branch.Ignored{})
+	work := w.save()
+	work.Ignored, work.IgnoredPaths = saved.Move.Ignored, saved.Move.IgnoredPaths
+	return &pb.MovingRun{Saved: saved, Work: work}, err
+}
+
+// resumeExplored goes on with the second part, once that progress is loaded.
+func (s *session) resumeExplored(move *pb.SavedMove) error {
 	s.origin.current = s.spec.FromSnapshot
-	s.Output.repeat(saved.Move)
+	s.Output.repeat(move)
 	s.notice("the agent had finished, so its changes are applied")
 	return s.beginApply()
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // An arrival is an open branch's way to this worker. Until it is taken over the run is still the other worker's: here it may
@@ -39,48 +38,33 @@ func (r *Run) speaker(request *pb.Request) *pb.Attempt {
 
 var errNoSecondStart = errors.New("its sandbox ended before it was ready")
 
-// arrive loads a branch that another worker has offered. Its clock stands still until it is taken over.
-func (s *session) arrive() error {
+// arrive is the source for a branch that another worker has offered. Its clock stands still until it is taken over.
+func (s *session) arrive(former) (*pb.MovingRun, error) {
 	if s.arrival.move != nil {
-		return errNoSecondStart
+		return nil, errNoSecondStart
 	}
 	s.watch.pause()
 	loan := loan{share: s.moveMemory()}
 	defer loan.repay()
-	defer s.repay()
 	moving, err := s.fetchMoving(&loan)
+	if err == nil {
+		err = s.branch.Load(moving.Saved.Branch)
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	saved, move := moving.Saved, moving.Saved.Move
-	if err := s.branch.Load(saved.Branch); err != nil {
-		return err
-	}
-	s.origin = origin{current: s.spec.FromSnapshot, attempt: s.began}
-	s.deliveries.load(moving)
-	if err := s.adopt(saved); err != nil {
-		return err
-	}
-	own := &carried{pieces: s.scratch(), kept: s.start.scratch}
-	if s.start.scratch = (archive{}); moving.HasScratch {
+	own, move := &carried{}, moving.Saved.Move
+	if moving.HasScratch {
 		own.pieces = s.host.Parcel.Scratch
 	}
 	s.carry(own)
-	s.family.join(moving.Family)
-	s.footprint = reservation.LoadFootprint(moving.Footprint)
-	for _, key := range moving.Counted {
-		s.counted[key] = struct{}{}
-	}
-	s.tally.waited.Add(move.WaitedNs)
-	s.tally.cpu.Add(move.CpuNs)
 	s.watch.add(time.Duration(move.ElapsedNs))
 	s.watch.renewLimit()
-	s.willRepair.Store(saved.WillRepair)
 	s.Output.load(move)
 	s.notice("%s", move.Notice)
 	move.Notice = JoinNotices(moving.UntoldNotice, move.Notice)
 	s.arrival.move, s.arrival.traits = move, moving.Traits
-	return nil
+	return moving, nil
 }
 
 // JoinNotices makes one of two, either of which may be empty.
@@ -91,12 +75,8 @@ func JoinNotices(earlier, later string) string {
 	return earlier + " Then " + later
 }
 
-func (s *session) fetchMoving(loan *loan) (moving *pb.MovingRun, err error) {
-	move := s.request.Move
-	if moving = new(pb.MovingRun); move.Snapshot != "" {
-		moving.Saved, err = s.fetchSnapshot(move.Snapshot)
-		return moving, err
-	}
+func (s *session) fetchMoving(loan *loan) (*pb.MovingRun, error) {
+	move, moving := s.request.Move, new(pb.MovingRun)
 	if err := loan.take(move.StateBytes); err != nil {
 		return nil, err
 	}
@@ -105,6 +85,8 @@ func (s *session) fetchMoving(loan *loan) (moving *pb.MovingRun, err error) {
 		return nil, err
 	} else if err := moving.UnmarshalVT(state); err != nil {
 		return nil, err
+	} else if moving.Saved.GetMove() == nil {
+		return nil, errors.New("the offer holds no branch")
 	}
 	hadRepository := moving.Saved.Repository != nil
 	if s.screenRepository(moving.Saved); hadRepository && moving.Saved.Repository == nil {
@@ -149,12 +131,6 @@ func (w *watch) add(used time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.used += used
-}
-
-func (d *deliveries) load(from *pb.MovingRun) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.last, d.acknowledged = branch.LoadStale(from.LastRefresh...), from.Acknowledged
 }
 
 // load keeps the frames' numbers, by which followers know their places.

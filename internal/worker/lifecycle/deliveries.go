@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // maxPendingBytes is how much may wait to be acknowledged before a refresh only repeats it.
@@ -60,4 +62,24 @@ func (d *deliveries) latest() agent.Delivery {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return agent.Delivery{Stale: d.last, Serial: d.acknowledged + uint64(len(d.pending))}
+}
+
+func (d *deliveries) save(to *pb.MovingRun) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	to.Saved.Undelivered, to.LastRefresh, to.Acknowledged = branch.SaveStale(d.pending...), branch.SaveStale(d.last...), d.acknowledged
+}
+
+// load puts saved results after those that are pending, and returns the serial of the last.
+func (d *deliveries) load(from *pb.MovingRun) uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.acknowledged += from.Acknowledged
+	d.pending = slices.Concat(d.pending, branch.LoadStale(from.Saved.Undelivered...))
+	if len(from.LastRefresh) > 0 {
+		d.last = branch.LoadStale(from.LastRefresh...)
+	} else if len(d.pending) > 0 {
+		d.last = d.pending
+	}
+	return d.acknowledged + uint64(len(d.pending))
 }

@@ -93,6 +93,32 @@ func (r *Run) encodeWork(kept *pb.Kept, ignored branch.Ignored) (w *work, err er
 	return w, err
 }
 
+func (w *work) save() *pb.SavedWork {
+	if w == nil {
+		return nil
+	}
+	saved := &pb.SavedWork{Encoded: w.encoded, Fork: w.fork, Ignored: uint32(w.ignored.Files), Dropped: w.dropped, Empty: w.empty}
+	for _, name := range w.ignored.Names {
+		saved.IgnoredPaths = append(saved.IgnoredPaths, []byte(name))
+	}
+	return saved
+}
+
+// takeWork makes a saved copy the run's work, unless that is nil.
+func (r *Run) takeWork(saved *pb.SavedWork) error {
+	if saved == nil {
+		return nil
+	} else if err := r.host.Memory.For(r.spec.Tenant).Take(int64(len(saved.Encoded))); err != nil {
+		return err
+	}
+	w := &work{encoded: saved.Encoded, fork: saved.Fork, ignored: branch.Ignored{Files: int(saved.Ignored)}, dropped: saved.Dropped, empty: saved.Empty}
+	for _, name := range saved.IgnoredPaths {
+		w.ignored.Names = append(w.ignored.Names, string(name))
+	}
+	r.holdWork(w)
+	return nil
+}
+
 // holdWork replaces the run's copy of its work. The new one may be nil.
 func (r *Run) holdWork(w *work) {
 	r.freeWork(r.work)

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"time"
 
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 )
 
@@ -55,6 +56,14 @@ func (l *loan) take(size int64) error {
 		l.taken += bytes
 	}
 	return err
+}
+
+// takeForBranch is take, within the limit on one saved branch.
+func (l *loan) takeForBranch(size int64) error {
+	if err := limits.Check("a snapshot's size", size, limits.SnapshotBytes); err != nil {
+		return err
+	}
+	return l.take(size)
 }
 
 func (l *loan) repay() {

@@ -106,19 +106,18 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, 
 // pack returns the paused branch, and the size of its state. That borrows memory until release is called.
 func (o *Open) pack(calls *pb.SavedCalls, untold string) (parcel *Parcel, size int64, release func(), err error) {
 	s := o.session
-	move := &pb.SavedMove{
-		ElapsedNs: int64(s.watch.elapsed()), WaitedNs: s.tally.waited.Load(), CpuNs: s.tally.cpu.Load(), Calls: calls,
-	}
-	if s.agentCPU != nil {
-		move.CpuNs += int64(s.agentCPU())
-	}
-	s.Output.save(move)
-	moving := &pb.MovingRun{Family: s.family.String(), Footprint: s.footprint.Save(), UntoldNotice: untold}
-	s.deliveries.save(moving)
+	output := &pb.SavedMove{}
+	s.Output.save(output)
 	const onTheirWay = 2 * PieceBytes
-	saved, release, lostFiles, err := s.saveForMove(int64(move.SizeVT()+moving.SizeVT()) + onTheirWay)
+	moving, release, lostFiles, err := s.saveForMove(int64(output.SizeVT()+calls.SizeVT()+s.work.save().SizeVT()) + onTheirWay)
 	if err != nil {
 		return nil, 0, nil, err
+	}
+	move := moving.Saved.Move
+	move.Start, move.End, move.OutputDropped = output.Start, output.End, output.OutputDropped
+	move.ElapsedNs, move.Calls, moving.UntoldNotice = int64(s.watch.elapsed()), calls, untold
+	if s.agentCPU != nil {
+		move.CpuNs += int64(s.agentCPU())
 	}
 	parcel = &Parcel{Scratch: PiecesOf(nil)}
 	lostScratch, err := o.packScratch(func(pieces Pieces, whole bool) bool {
@@ -134,8 +133,7 @@ func (o *Open) pack(calls *pb.SavedCalls, untold string) (parcel *Parcel, size i
 		return true
 	})
 	event := fmt.Sprintf("the branch has moved, because %s was stopping", s.host.Name)
-	saved.Move, move.Notice = move, lostNotice(event, slices.Concat(lostScratch, lostFiles)...)
-	moving.Saved, moving.Counted, moving.Traits = saved, s.branch.Counted(), s.branch.Traits(saved.Branch)
+	move.Notice = lostNotice(event, slices.Concat(lostScratch, lostFiles)...)
 	state, encoding := moving.MarshalVT()
 	if err = cmp.Or(err, encoding); err != nil {
 		release()
@@ -147,20 +145,23 @@ func (o *Open) pack(calls *pb.SavedCalls, untold string) (parcel *Parcel, size i
 
 // saveForMove leaves out as few of the workspace's scratch files as it must to fit, and names those. It leaves out none
 // for memory that other moves will give back. besides is the size of what goes with the result.
-func (s *session) saveForMove(besides int64) (saved *pb.SavedRun, release func(), lost []string, err error) {
+func (s *session) saveForMove(besides int64) (moving *pb.MovingRun, release func(), lost []string, err error) {
 	const ignored = "the files that .gitignore ignores"
 	for _, lost = range [][]string{nil, {ignored}, {branch.GitDir, ignored}} {
-		keep := []string{""}
+		keep, omit := []string{""}, omissions(0)
 		if slices.Contains(lost, ignored) {
 			keep = nil
 		}
+		if slices.Contains(lost, branch.GitDir) {
+			omit = withoutGit
+		}
 		loan := loan{share: s.moveMemory(), besides: besides}
-		saved, err = s.save(nil, keep, !slices.Contains(lost, branch.GitDir), &loan)
-		if err == nil && slices.Contains(lost, branch.GitDir) {
-			saved.Undone, err = s.undoneByGit()
+		moving, err = s.save(omit, keep, loan.takeForBranch)
+		if err == nil && omit == withoutGit {
+			moving.Saved.Undone, err = s.undoneByGit()
 		}
 		if err == nil {
-			return saved, loan.repay, lost, nil
+			return moving, loan.repay, lost, nil
 		}
 		if loan.repay(); !errors.Is(err, limits.ErrExceeded) || loan.couldFit {
 			break
@@ -173,12 +174,6 @@ func (w *watch) elapsed() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.elapsedLocked()
-}
-
-func (d *deliveries) save(to *pb.MovingRun) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	to.LastRefresh, to.Acknowledged = branch.SaveStale(d.last...), d.acknowledged
 }
 
 // release shows followers what was written since save.

@@ -41,7 +41,7 @@ type Open struct {
 
 // Inherited returns the conflict that the supervisor has been started to repair, or nil if the branch is a fresh one.
 func (o *Open) Inherited() *api.BranchConflict {
-	if o.session.repairs == 0 {
+	if o.session.repairs == 0 || o.Arriving() {
 		return nil
 	}
 	return o.conflict(*o.session.stale.Load())
@@ -82,7 +82,6 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 		stale, err := s.moveOn()
 		conflict = o.conflict(stale)
 		if conflict.Restarted = errors.Is(err, errAgain); conflict.Restarted {
-			s.repairs, s.refreshed = 0, 0
 			return true, s.restart()
 		}
 		if err == nil {

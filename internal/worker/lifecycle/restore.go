@@ -56,7 +56,7 @@ func (r *Run) noteOrigin(accepted *pb.Start) {
 		r.ordinal = move.Ordinal
 		r.moves.Store(move.Number)
 	}
-	for _, snapshot := range [...]string{r.spec.FromSnapshot, accepted.Snapshot, r.request.GetMove().GetSnapshot()} {
+	for _, snapshot := range [...]string{r.spec.FromSnapshot, accepted.Snapshot} {
 		r.family.join(access.FamilyOf(snapshot))
 	}
 	if r.request.Restored {
@@ -73,51 +73,6 @@ func (r *Run) lastSnapshot() string {
 // nextSnapshot returns the one that the next session starts from, or "".
 func (r *Run) nextSnapshot() string { return cmp.Or(r.origin.once, r.spec.FromSnapshot) }
 
-// restart gives an agent that is still running the branch that a new session would begin with.
-func (s *session) restart() error {
-	s.start = start{restarted: true, scratch: s.start.scratch}
-	s.undoneEarlier.Store([]string{})
-	if s.nextSnapshot() == "" {
-		s.branch.Restart(s.attempt.Load().head, s.guard())
-	}
-	return s.restore()
-}
-
-// restore starts the session's branch from a snapshot, if the run has one.
-func (s *session) restore() error {
-	if s.Arriving() {
-		return s.arrive()
-	}
-	id, former := s.nextSnapshot(), s.origin
-	s.origin = origin{current: id, attempt: s.attempt.Load().Attempt}
-	if id == former.current {
-		s.origin.scratchTimes = former.scratchTimes
-	}
-	mended := s.mended.Swap(false)
-	defer func() { s.start.looks = s.branch.Looks() }()
-	if id == "" {
-		return nil
-	}
-	defer s.watch.pause()()
-	s.repay() // what the last session kept
-	saved, err := s.fetchSnapshot(id)
-	switch {
-	case former.once != "":
-		err = s.resumeAfterLoss(saved, err)
-		s.start.collected = errors.Is(err, storeclient.ErrCollected)
-	case err == nil:
-		err = s.startFrom(saved, former.attempt, mended)
-	}
-	defer s.repay()
-	if err == nil {
-		err = s.branch.Inherit()
-	}
-	if err != nil {
-		return s.checkCollected(err)
-	}
-	return s.adopt(saved)
-}
-
 // checkCollected returns an error of restoring, after ending the run if it says that the snapshot is gone.
 func (s *session) checkCollected(err error) error {
 	if errors.Is(err, storeclient.ErrCollected) && !s.start.collected {
@@ -131,8 +86,7 @@ func (s *session) beginAgainIfCollected(err error) error {
 	if !s.start.collected || !errors.Is(err, storeclient.ErrCollected) {
 		return err
 	}
-	s.origin.attempt = 0
-	return s.resumeAfterLoss(nil, collectedSnapshot(s.origin.current))
+	return s.beginWithout(collectedSnapshot(s.origin.current).detail)
 }
 
 func cannotStart(format string, arguments ...any) *ending {
@@ -198,11 +152,27 @@ func oldestVersion(saved *pb.SavedRun) uint64 {
 	return min(saved.Branch.Version, saved.Repository.Head)
 }
 
-// startFrom gives the agent one chance to bring a stale snapshot up to date, and more only if it has shown that it can.
-func (s *session) startFrom(saved *pb.SavedRun, formerAttempt uint32, mended bool) error {
-	if saved.Move != nil { // it has no family
-		return cannotStart("Snapshot %q only served to move a run to another worker.", s.origin.current)
+// startFrom is the source for the snapshot that the run's caller named.
+func (s *session) startFrom(last former) (*pb.MovingRun, error) {
+	saved, err := s.fetchSnapshot(s.origin.current)
+	if err == nil && saved.Move != nil { // it has no family
+		err = cannotStart("Snapshot %q only served to move a run to another worker.", s.origin.current)
+	} else if err == nil {
+		err = s.resumeOnce(saved, last)
 	}
+	return s.inherit(saved, err)
+}
+
+// inherit takes the outcome of bringing a snapshot into the branch.
+func (s *session) inherit(saved *pb.SavedRun, err error) (*pb.MovingRun, error) {
+	if err == nil {
+		err = s.branch.Inherit()
+	}
+	return &pb.MovingRun{Saved: saved}, s.checkCollected(err)
+}
+
+// resumeOnce gives the agent one chance to bring a stale snapshot up to date, and more only if it has shown that it can.
+func (s *session) resumeOnce(saved *pb.SavedRun, last former) error {
 	stale, err := s.resume(saved)
 	if err != nil || !s.start.stale {
 		return err
@@ -213,11 +183,11 @@ func (s *session) startFrom(saved *pb.SavedRun, formerAttempt uint32, mended boo
 			return err
 		}
 	}
-	if formerAttempt == s.origin.attempt || formerAttempt != 0 && !mended && !s.spec.Open {
+	if last.attempt == s.origin.attempt || last.attempt != 0 && !last.mended && !s.spec.Open {
 		return s.staleSnapshot(conflicts, false)
 	}
 	s.notice("%s has changed since the snapshot read it, so this run must refresh or repair to land", conflicts[0].Path)
-	return s.oweUnlessAble(stale, formerAttempt != 0 && s.spec.Open)
+	return s.oweUnlessAble(stale, last.attempt != 0 && s.spec.Open)
 }
 
 // oweUnlessAble moves the branch past a snapshot's stale reads if no conflict could: the token's holder may not lose,
@@ -238,53 +208,49 @@ func (s *session) inheritedConflicts(undelivered ...agent.Stale) []*api.Conflict
 	return []*api.Conflict{{Path: s.shown([]string{unheard[0].Path})[0]}}
 }
 
-// resumeAfterLoss starts from the run's last snapshot, or else from the beginning if that is of no use.
-func (s *session) resumeAfterLoss(saved *pb.SavedRun, fetching error) error {
-	if unusable, ok := errors.AsType[*ending](fetching); ok {
-		s.notice("not going on from the last snapshot. %s", unusable.detail)
-		s.origin.attempt = 0
-		return s.again()
-	} else if fetching != nil {
-		return fetching
+// resumeAfterLoss is the source for the run's own last snapshot. If that is of no use, the run starts from the beginning.
+func (s *session) resumeAfterLoss(former) (*pb.MovingRun, error) {
+	saved, err := s.fetchSnapshot(s.origin.current)
+	switch unusable, _ := errors.AsType[*ending](err); {
+	case unusable != nil:
+		return nil, s.beginWithout(unusable.detail)
+	case err == nil && saved.Move.GetExplored() != nil:
+		all, err := s.openExplored(saved)
+		s.start.collected = errors.Is(err, storeclient.ErrCollected)
+		return all, err
+	case err == nil && !s.spec.Resume:
+		return nil, s.beginAnew()
+	case err == nil:
+		err = s.resumeIfAble(saved)
 	}
-	if saved.Move.GetExplored() != nil {
-		return s.resumeExplored(saved)
-	} else if !s.spec.Resume {
-		s.origin.attempt = 0
-		return s.again()
-	}
+	s.start.collected = errors.Is(err, storeclient.ErrCollected)
+	return s.inherit(saved, err)
+}
+
+func (s *session) resumeIfAble(saved *pb.SavedRun) error {
 	stale, err := s.resume(saved)
 	if err != nil {
 		return err
 	}
 	if s.start.stale && !saved.WillRepair && !s.repairsByCommand() && !s.dry() {
 		s.notice("not going on from snapshot %s, because something that it read has changed", s.origin.current)
-		s.origin.attempt = 0
-		return s.again()
+		return s.beginAnew()
 	}
 	s.notice("going on from snapshot %s", s.origin.current)
 	s.start.stale = false // after a conflict, the command can do its work from the beginning
 	return s.oweUnlessAble(stale, false)
 }
 
-// adopt takes all that a snapshot has beside its branch.
-func (s *session) adopt(saved *pb.SavedRun) (err error) {
-	s.origin.repairs, s.refreshed = saved.Repairs, saved.Refreshes
-	s.start.repository = saved.Repository
-	s.undoneEarlier.Store(saved.Undone)
-	s.inheritedSpec.Store(inheritSandbox(s.spec, saved.Sandbox))
-	s.ownMessage.Store(saved.Message)
-	s.author.Store(saved.Author)
-	s.readHistory.Store(saved.ReadHistory)
-	s.unheard.CompareAndSwap(false, saved.Unheard)
-	s.stale.Store(new(branch.LoadStale(saved.Stale...)))
-	s.start.undelivered = s.deliveries.add(branch.LoadStale(saved.Undelivered...)).Serial
-	for _, name := range saved.Branch.OwnMailboxes {
-		s.mailboxes.Store(name, true)
-	}
-	s.start.scratch.close()
-	s.start.scratch, err = s.newArchive(retimed(saved.Scratch, s.origin.scratchTimes))
-	return err
+// beginWithout is beginAnew for a last snapshot that cannot be had.
+func (s *session) beginWithout(why string) error {
+	s.notice("not going on from the last snapshot. %s", why)
+	return s.beginAnew()
+}
+
+// beginAnew ends the session, as if no branch had begun in its attempt.
+func (s *session) beginAnew() error {
+	s.origin.attempt = 0
+	return s.again()
 }
 
 // takeUntold begins a repair of the changes that the branch has moved past, and that none of its programs has heard of.

@@ -89,7 +89,7 @@ func (r *Run) sendRetry(retry *pb.Retry) error {
 	if err != nil {
 		return err
 	}
-	r.begin(response, retry.Footprint)
+	r.beginAttempt(response, retry.Footprint)
 	return r.holdNewMatches()
 }
 

@@ -16,10 +16,8 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
-	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reservation"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
@@ -31,10 +29,7 @@ type Run struct {
 	request *pb.Execute
 	spec    *api.RunSpec
 	script  *script.Script
-	// mailboxes has the names that were given to announceMailbox.
-	mailboxes sync.Map
-	// counted has the keys on which the read quota has been spent.
-	counted map[keys.Key]struct{}
+	progress
 
 	// lease ends when the worker is given up for lost. ctx also ends when the run is killed.
 	lease, ctx  context.Context
@@ -49,16 +44,13 @@ type Run struct {
 	// requiredCheck is the tenant's, as it was when the checks were last listed.
 	requiredCheck []string
 	attempt       atomic.Pointer[attempt]
-	tally         tally
 	slack         batching.SlackBudget
 	chunks        atomic.Uint32 // logged so far in this attempt
 	leftSerial    atomic.Uint64 // see leaveChunks
-	family        family
 	snapshotIDs   snapshotIDs
-	moves         atomic.Uint32               // tried so far, on any worker
-	extendedLimit atomic.Int64                // the time limit, once it has been extended
-	inheritedSpec atomic.Pointer[api.RunSpec] // see sandboxSpec
-	archivesSent  atomic.Uint32               // by moves that failed, or are under way
+	moves         atomic.Uint32 // tried so far, on any worker
+	extendedLimit atomic.Int64  // the time limit, once it has been extended
+	archivesSent  atomic.Uint32 // by moves that failed, or are under way
 	arrival       arrival
 	carried       atomic.Pointer[carried]
 	// interruptSubmit is set while an open branch waits for the verdict on its commit.
@@ -66,15 +58,10 @@ type Run struct {
 	inSubmit        bool // it has been interrupted for a move
 
 	// Only whoever drives the run uses the rest.
-	footprint reservation.Footprint
 	matchedAt uint64 // the version at which the patterns of --reserve last were
-	repairs   uint32 // of the current branch
-	refreshed uint32 // likewise
 	ordinal   uint32 // of the last body staged
 	staged    staging
-	origin    origin
 	fork      uint64 // what the last attempt saw
-	work      *work  // what is kept if the run ends now
 	// appliedReadAt is the snapshot that was read by the agent whose changes this run applies.
 	appliedReadAt uint64
 	// interruption is what the next attempt must wait out.
@@ -86,21 +73,11 @@ type Run struct {
 	borrowed int64 // from the worker's memory
 	// The message of the run whose changes this one applies.
 	inheritedMessage string
-	author           atomic.Value // the string that the agent gave, or that applied changes came with
-	ownMessage       atomic.Value // the string that the agent gave
-	readHistory      atomic.Bool
 	// A built-in agent has changed a file whose rule has a check.
 	metRuleCheck atomic.Bool
-	// mended says that the agent itself has refreshed or repaired since its branch began.
-	mended atomic.Bool
-	// uncountedReruns counts the times that the agent was run again with no abort: for an unread message, or in a dry run.
-	uncountedReruns int
 	// explored is set once the agent of a run that applies its own changes is done.
 	explored atomic.Pointer[explored]
 }
-
-// tally adds up over all attempts.
-type tally struct{ waited, cpu atomic.Int64 }
 
 // attempt is what the sequencer said when it let an attempt start.
 type attempt struct {
@@ -213,7 +190,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	r.slack.Start(r.host.Clock.Now())
 	r.snapshotIDs.nonce = nonce
 	r.noteOrigin(verdict.Start)
-	r.begin(verdict, nil)
+	r.beginAttempt(verdict, nil)
 	return nil
 }
 
@@ -227,7 +204,7 @@ func (r *Run) askToAccept(nonce uint64, killed bool) (*pb.Response, error) {
 	})
 }
 
-func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
+func (r *Run) beginAttempt(response *pb.Response, footprint *pb.Footprint) {
 	next := &attempt{Start: response.Start, head: response.Head, index: response.Index, footprint: footprint, handed: response.Start.Files}
 	next.began = r.host.Clock.Now()
 	r.attempt.Store(next)

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -27,14 +26,13 @@ var errAgain = errors.New("the run starts again on a new branch")
 // A session is the life of one branch: one attempt, and any more that repair it.
 type session struct {
 	*Run
+	standing
 	// ctx ends, with the reason as its cause, when the session's agent must stop.
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	branch *branch.Branch
 	// repository is set once the branch has been mounted.
 	repository *gitrepo.Repository
-	// undoneEarlier is pb.SavedRun.Undone, a []string.
-	undoneEarlier atomic.Value
 	// checked is the agent's branch, if this is the session of a check.
 	checked *branch.Branch
 	watch   watch
@@ -59,18 +57,12 @@ type session struct {
 
 	effects    *branch.Effects // set once the current attempt is sealed
 	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns
-	stale      atomic.Pointer[[]agent.Stale]
-	willRepair atomic.Bool // the agent has said that it will repair
-	unheard    atomic.Bool // the branch has started again, and the agent does not know
-	began      uint32      // the attempt in which the agent started
 
 	refreshes   atomic.Uint64 // with those that found nothing
 	memoryPolls atomic.Int64  // calls of awaitMemory
 	// interruptReserve is set while an open branch waits for a reservation.
 	interruptReserve atomic.Pointer[context.CancelCauseFunc]
 
-	start      start
-	deliveries deliveries
 	// steering is held by a refresh, and by an open branch's commit, which may come at the same time.
 	steering sync.Locker
 
@@ -81,7 +73,6 @@ type session struct {
 	replies atomic.Pointer[func() (release func())]
 	// repairNews has what that program has been told.
 	repairNews deliveries
-	finished   bool // the branch is sealed, and nothing of its work is left to repair
 
 	earlierTally branch.Tally // of the last pass of this session's check
 
@@ -90,12 +81,8 @@ type session struct {
 
 // play runs one session. It returns nil if its commit got the run a receipt, errAgain, or else the reason why the run ends.
 func (r *Run) play() error {
-	s := &session{Run: r, began: r.attempt.Load().Attempt, steering: r.host.Clock.NewLock()}
-	r.repairs = 0 // nothing that an earlier session kept is in this one, unless it is to be applied
-	if r.explored.Load() == nil {
-		r.readHistory.Store(false)
-		r.refreshed = 0
-	}
+	s := &session{Run: r, steering: r.host.Clock.NewLock()}
+	s.began = r.attempt.Load().Attempt
 	s.ctx, s.stop = context.WithCancelCause(storeclient.WithOutageObserver(r.ctx, s.blocked))
 	defer s.stop(nil)
 	defer s.leaveSlot()

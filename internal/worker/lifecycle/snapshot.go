@@ -16,7 +16,6 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/access"
-	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
@@ -52,11 +51,13 @@ func (k socket) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 	loan := loan{share: s.host.Memory.For(s.spec.Tenant)}
 	defer loan.repay()
 	s.steering.Lock()
-	saved, err := s.save(scratch, keep, true, &loan)
+	all, err := s.save(withoutRest, keep, func(size int64) error { return loan.takeForBranch(size + int64(len(scratch))) })
 	s.steering.Unlock()
 	if err != nil {
 		return "", err
-	} else if saved.Unheard {
+	}
+	saved := all.Saved
+	if saved.Scratch = scratch; saved.Unheard {
 		return "", errUnheardSnapshot
 	}
 	if s.spec.Open { // a conflict hands its caller the dropped writes, as a refresh does
@@ -90,41 +91,6 @@ var errUnheardSnapshot = fmt.Errorf("a reply with a message or a restart was nev
 var errNoSnapshot = fmt.Errorf("neither a check nor an apply can take a snapshot: %w", syscall.EINVAL)
 
 func (checkSocket) SaveSnapshot([]byte, []string) (string, error) { return "", errNoSnapshot }
-
-// save returns what a snapshot holds, and takes a loan for that. The caller holds s.steering, and repays the loan.
-func (s *session) save(scratch []byte, keep []string, withGit bool, loan *loan) (saved *pb.SavedRun, err error) {
-	afford := func(size int64) error {
-		size += int64(len(scratch))
-		if err := limits.Check("a snapshot's size", size, limits.SnapshotBytes); err != nil {
-			return err
-		}
-		return loan.take(size)
-	}
-	s.takeGitMessage()
-	saved = s.describeRun()
-	saved.Scratch = scratch
-	if err = s.saveBranch(saved, keep, withGit, afford); err == nil {
-		s.saveRepair(saved)
-	}
-	return saved, err
-}
-
-// describeRun returns a snapshot that lacks only its branch and its scratch.
-func (s *session) describeRun() *pb.SavedRun {
-	saved := &pb.SavedRun{
-		Format: savedFormat, ReadHistory: s.readHistory.Load(), WillRepair: s.willRepair.Load(),
-		Repairs: s.repairs + s.origin.repairs, Refreshes: s.refreshed, Unheard: s.unheard.Load(),
-		Undelivered: branch.SaveStale(s.deliveries.again().Stale...),
-	}
-	saved.Sandbox = inheritSandbox(&api.RunSpec{}, s.sandboxSpec())
-	saved.Message, _ = s.ownMessage.Load().(string)
-	saved.Author, _ = s.author.Load().(string)
-	saved.Message, saved.Author = s.Output.secrets.Mask(saved.Message), s.Output.secrets.Mask(saved.Author)
-	if stale := s.stale.Load(); stale != nil {
-		saved.Stale = branch.SaveStale(*stale...)
-	}
-	return saved
-}
 
 // saveRepair has a snapshot say what a repair command is still at work on, so that a run from it hears of that too.
 func (s *session) saveRepair(saved *pb.SavedRun) {
@@ -219,7 +185,7 @@ func (r *Run) acceptHolder(id string) (*Run, error) {
 		host: r.host, spec: &api.RunSpec{Id: id, Tenant: r.spec.Tenant},
 		lease: r.lease, incarnation: r.incarnation,
 	}
-	holder.begin(verdict, nil)
+	holder.beginAttempt(verdict, nil)
 	holder.slack.Start(r.host.Clock.Now())
 	return holder, nil
 }

@@ -21,10 +21,11 @@ var parts = []string{"one", "dir/two", "draft", "final"}
 
 func tokenOf(part string) string { return "token of " + part + "\n" }
 
-// A story takes the work through random rivals, repairs, snapshots, backups and endings.
+// A story takes the work through random rivals, repairs, snapshots, backups, moves and endings.
 type story struct {
 	*toyCluster
 	*rand.Rand
+	moves    *rand.Rand
 	rivals   int
 	snapshot string
 	// waived has the parts that a program was told of, and then went on without.
@@ -37,7 +38,7 @@ type story struct {
 func TestARunLandsOrKeepsAllOfItsWork(t *testing.T) {
 	outcomes, failures := map[string]int{}, 0
 	for seed := range uint64(4000) {
-		s := &story{Rand: rand.New(rand.NewPCG(seed, 0)), waived: map[string]bool{}}
+		s := &story{Rand: rand.New(rand.NewPCG(seed, 0)), moves: rand.New(rand.NewPCG(seed, 1)), waived: map[string]bool{}}
 		s.toyCluster = newToyCluster(t, map[string]string{"one": "1\n", "dir/two": "2\n", "draft": tokenOf("final"), "final": "old\n"})
 		s.programs = map[string]func(*lifecycle.Command) (int, error){"founder": s.found, "agent": s.agent, "repair": s.repair}
 		outcome, fault := s.play()
@@ -199,54 +200,58 @@ func (s *story) begin(calls agent.Calls) {
 }
 
 func (s *story) agent(command *lifecycle.Command) (int, error) {
-	socket := command.Socket
+	return s.supervise(command, s.moves, s.work)
+}
+
+func (s *story) work(p *process) (int, error) {
 	if s.pick("an agent starts", "an agent expects to repair") != "an agent starts" {
-		_ = socket.ExpectRepair()
+		_ = p.Socket.ExpectRepair()
 	}
-	s.begin(socket)
+	s.begin(p.Socket)
 	for {
+		p.mayMove()
 		s.rival()
 		var told []agent.Stale
 		var restarted bool
 		switch step := s.pick("looks", "adds", "refreshes", "submits", "submits or restarts", "exits"); {
 		case step == "looks":
-			lookAround(socket)
+			lookAround(p.Socket)
 			continue
 		case step == "adds":
-			_ = socket.Append("one", []byte("more\n"))
+			_ = p.Socket.Append("one", []byte("more\n"))
 			continue
 		case step == "refreshes":
-			if told, _ = agent.Receive(socket, socket.DeliverRefresh); told == nil {
+			var err error
+			if told, err = agent.Receive(p.Socket, p.Socket.DeliverRefresh); told == nil {
+				p.stopped = p.stopped || err != nil
 				continue
 			}
-		case command.Open != nil:
-			told, restarted = commit(command.Open)
+		case p.Open != nil:
+			told, restarted = commit(p)
 		case step == "submits":
-			told, _ = socket.Submit()
+			told, _ = p.Socket.Submit()
 		case step == "submits or restarts":
-			restarted, _ = socket.SubmitOrRestart()
+			restarted, _ = p.Socket.SubmitOrRestart()
 		}
 		if len(told) == 0 && !restarted {
 			return 0, nil
 		}
+		p.mayMove()
 		switch reaction := s.pick("gives up", "redoes", "only looks"); {
-		case reaction == "gives up" && command.Open != nil:
+		case reaction == "gives up" && p.Open != nil:
 			return 1, lifecycle.ErrClosed
 		case restarted:
-			s.begin(socket)
+			s.begin(p.Socket)
 		case reaction == "gives up":
 			return 1, nil
 		default:
-			s.mend(socket, told, reaction == "redoes")
+			s.mend(p.Socket, told, reaction == "redoes")
 		}
 	}
 }
 
-func commit(open *lifecycle.Open) (told []agent.Stale, restarted bool) {
-	conflict := open.Commit("")
-	if conflict != nil {
-		open.Heard(conflict)
-	}
+func commit(p *process) (told []agent.Stale, restarted bool) {
+	conflict := p.commit("")
 	for _, item := range conflict.GetStale() {
 		told = append(told, agent.Stale{Path: item.Path})
 	}
