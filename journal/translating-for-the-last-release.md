@@ -13,3 +13,5 @@ Two bodies have no form that it knows: kept changes with dropped writes, and a s
 A snapshot's translation is the branch once it has handed back the writes that it showed. That of kept changes has them all, the dropped ones too, on the
 oldest of their forks. It is made only if every file and key that they change is the same there, and if the two together are within the body's limit.
 A body with no translation begins with a byte that 0.4 refuses. Once the upgrade is complete, none is made.
+
+The release after 0.5 makes none at all, since no node of 0.4 serves beside it. It still reads a body that has one.

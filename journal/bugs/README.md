@@ -696,7 +696,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restored snapshot kept half of its work](restored-snapshot-keeps-half-under-a-new-ignore.md) | repairs | fixed |
 | [A revoked tenant held back `retain`](revoked-tenant-holds-back-retain.md) | retain | fixed |
 | [A revert in a tenant's name skipped its limits](revert-as-a-tenant-skips-its-limits.md) | tenants | fixed |
-| [A new worker's work fails on an old one (partly open)](apply-fails-on-an-old-worker.md) | upgrade | partly open |
+| [A new worker's work fails on an old one](apply-fails-on-an-old-worker.md) | upgrade | fixed |
 | [`git diff` made records that 0.4 refuses](git-diff-breaks-old-nodes.md) | upgrade | fixed |
 | [Python's `wait()` never gave up](python-waits-for-ever.md) | clients | fixed |
 | [`node remove` waited for an idle open branch](remove-waits-for-an-idle-branch.md) | moves | fixed |

@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -28,15 +27,12 @@ type Settings struct {
 	// Collects says that `retain` is set.
 	Collects bool
 	Images   []*api.Image
-	// Upgrading says that some nodes may be of the last release.
-	Upgrading bool
 }
 
 // NewSettings parses a configuration. A policy that this build cannot parse merges nothing, which is safe.
 func NewSettings(config *pb.Config) *Settings {
 	s := &Settings{Epoch: config.Epoch, Tenants: make(map[string]*api.Tenant, len(config.Tenants))}
 	s.PolicyVersion, s.Images, s.Collects = config.PolicyVersion, config.Images, config.KeepVersions > 0
-	s.Upgrading = !upgrade.Complete(config)
 	if parsed, err := policy.Parse(config.Policy); err == nil {
 		s.Policy = parsed
 	}

@@ -89,7 +89,7 @@ func (r *Run) encodeWork(kept *pb.Kept, ignored branch.Ignored) (w *work, err er
 		w.fork, w.dropped = min(w.fork, cmp.Or(dropped.Fork, w.fork)), append(w.dropped, dropped.Name)
 	}
 	kept.Format, kept.Family = builtin.KeptFormat(kept), r.family.String()
-	w.encoded, err = r.encodeKept(kept)
+	w.encoded, err = pb.EncodeKept(kept)
 	return w, err
 }
 

@@ -135,9 +135,7 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 		return "", 0, fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 	}
 	s.dropGitWithSecret(saved)
-	loan := loan{share: s.host.Memory.For(s.spec.Tenant)}
-	defer loan.repay()
-	encoded, err := s.encodeSnapshot(saved, &loan)
+	encoded, err := pb.EncodeKept(saved)
 	if err != nil {
 		return "", 0, err
 	}
