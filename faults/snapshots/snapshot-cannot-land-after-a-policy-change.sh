@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A run from a stale snapshot "must refresh or repair before it can land". This snapshot edited a file under a merge rule, and the operator
-# then adds a rule for OTHER files. A file that it read changes too. The agent refreshes, is stopped, and the run ends `conflict` with the advice to
-# "start from it with an agent that calls `branchyard refresh`". With CASE=repair it has --repair. So after one
-# `policy set`, no run can land a stale snapshot that touched a changelog or lockfile. Only an open branch or `apply` can.
+# then adds a rule for other files. A file that it read changes too. The agent refreshes, and must land. With CASE=repair it has --repair.
 # Breaks: docs/snapshots.md#when-the-workspace-has-changed; docs/agents.md#refresh ("is still run again if the merge policy changes").
 # With CASE=deaf it does neither, and must not land.
 # CONTROL=1 leaves the policy alone.

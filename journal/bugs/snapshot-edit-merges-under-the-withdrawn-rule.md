@@ -6,6 +6,9 @@
 
 **Cause.** From reading: `oweStaleReads` makes each file's draft before it takes the new policy, and the commit's edit comes from that draft.
 
-**Fix.** [The change that sent ordinary runs down that path](snapshot-cannot-land-after-a-policy-change.md) was undone. Sixth attempts and restarted open branches still take it. The tester could not get a sixth attempt to meet the race, so for those it is not shown, and not fixed.
+**What failed.** Undoing [the change that sent ordinary runs down that path](snapshot-cannot-land-after-a-policy-change.md) left it open to sixth attempts and restarted open branches.
 
-**Test.** `faults/operator/snapshot-edit-merges-under-the-withdrawn-rule.sh`.
+**Fix.** A draft knows the rule that it was made under. If the file's rule is another when the branch is sealed, the change is a replacement, which cannot merge.
+The rule is compared, and not the policy's version, so that a change to other files' rules costs no merge.
+
+**Test.** `TestAnEditDoesNotMergeUnderAWithdrawnRule` makes the race happen, and lands the key twice without the fix. `faults/snapshots/snapshot-edit-merges-under-the-withdrawn-rule.sh` tries for it on a cluster.

@@ -22,8 +22,9 @@ type Settings struct {
 	Epoch   uint64
 	Policy  *policy.Policy
 	Tenants map[string]*api.Tenant
-	// PolicyVersion is the commit that set the policy.
+	// PolicyVersion is the commit that set the policy, and PolicyText what it was set to.
 	PolicyVersion uint64
+	PolicyText    string
 	// Collects says that `retain` is set.
 	Collects bool
 	Images   []*api.Image
@@ -31,7 +32,7 @@ type Settings struct {
 
 // NewSettings parses a configuration. A policy that this build cannot parse merges nothing, which is safe.
 func NewSettings(config *pb.Config) *Settings {
-	s := &Settings{Epoch: config.Epoch, Tenants: make(map[string]*api.Tenant, len(config.Tenants))}
+	s := &Settings{Epoch: config.Epoch, Tenants: make(map[string]*api.Tenant, len(config.Tenants)), PolicyText: config.Policy}
 	s.PolicyVersion, s.Images, s.Collects = config.PolicyVersion, config.Images, config.KeepVersions > 0
 	if parsed, err := policy.Parse(config.Policy); err == nil {
 		s.Policy = parsed

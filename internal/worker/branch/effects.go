@@ -220,7 +220,7 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 		return nil, nil
 	}
 	draft, err := s.draftOf(f)
-	if err != nil {
+	if err != nil || !draft.IsUnder(match.Rule) { // the branch has moved past a change of policy since it made that
 		return nil, err
 	}
 	var valid *pb.Edit

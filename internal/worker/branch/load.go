@@ -24,8 +24,7 @@ func (b *Branch) Load(saved *pb.SavedBranch) error {
 	if err := b.load(saved, &ScratchTimes{inPlace: true}); err != nil {
 		return err
 	}
-	b.loadSession(saved)
-	return nil
+	return b.loadSession(saved)
 }
 
 // Resume is Load, and then moves the branch to the head, merging its edits under their rules. If any read is stale,

@@ -36,6 +36,14 @@ func (b *Branch) saveSession(saved *pb.SavedBranch) {
 		return
 	}
 	saved.Looks, saved.Told, saved.Looked, saved.DroppedBy = b.looks, !b.untold, slices.Sorted(maps.Keys(b.looked)), maps.Clone(b.droppedBy)
+	if b.pinned != nil {
+		saved.Policy = &b.pinned.PolicyText
+	}
+	for i, e := range b.entries {
+		if f := saved.Entries[i].File; f != nil && e.file.draft != nil && e.file.draftFor == e && !e.replaced {
+			f.Draft = e.file.draft.Save()
+		}
+	}
 	for i, d := range b.forgotten {
 		if d.reported != nil {
 			saved.Debts[i].Reported = withoutContent(d.reported)
@@ -43,12 +51,32 @@ func (b *Branch) saveSession(saved *pb.SavedBranch) {
 	}
 }
 
-func (b *Branch) loadSession(saved *pb.SavedBranch) {
+func (b *Branch) loadSession(saved *pb.SavedBranch) error {
 	b.options.Version, b.refreshes = saved.Origin, saved.Refreshes
 	b.looks, b.untold, b.looked, b.droppedBy = saved.Looks, b.untold && !saved.Told, setOf(saved.Looked), saved.DroppedBy
 	for i, d := range b.forgotten {
 		d.reported = saved.Debts[i].Reported
 	}
+	if saved.Policy != nil && *saved.Policy != b.pinned.PolicyText { // its read of that is stale, as it was before it moved
+		b.pinned = NewSettings(&pb.Config{Policy: *saved.Policy})
+	}
+	return b.loadDrafts(saved.Entries)
+}
+
+// loadDrafts lets typed edits merge as narrowly as they did.
+func (b *Branch) loadDrafts(entries []*pb.SavedEntry) error {
+	defer func(pinned *Settings) { b.pinned = pinned }(b.pinned)
+	b.pinned = &Settings{} // each has its rule, so no policy is read
+	for _, e := range entries {
+		if typed := e.File.GetDraft(); typed != nil {
+			draft, err := b.draftOf(b.paths[e.Path].file)
+			if err != nil {
+				return err
+			}
+			draft.Load(typed)
+		}
+	}
+	return nil
 }
 
 // Counted returns the keys of Options.Counted.

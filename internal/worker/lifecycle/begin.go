@@ -78,7 +78,7 @@ func (r *Run) drop(parts drops) {
 		r.readHistory.Store(false)
 	}
 	if parts&dropOrigin != 0 {
-		next := origin{current: r.nextSnapshot(), attempt: r.attempt.Load().Attempt}
+		next := origin{current: r.nextSnapshot(), attempt: r.attempt.Load().Attempt, policy: world{Run: r}.Settings().PolicyVersion}
 		if next.current == r.origin.current {
 			next.scratchTimes = r.origin.scratchTimes
 		}

@@ -116,6 +116,28 @@ func (j *journey) noteEnd(receipt *api.Receipt) {
 	j.note("it ends", receipt)
 }
 
+// withoutDiffs leaves out the rivals' changes. After a move, two of them to one file may come as two diffs in turn.
+func withoutDiffs(stale []agent.Stale) (texts []string) {
+	for _, item := range stale {
+		texts = append(texts, fmt.Sprintf("{%s %d %v %q}", item.Path, item.Version, item.Dropped, item.OwnDiff))
+	}
+	return texts
+}
+
+func (j *journey) noteConflict(p *process, event string, conflict *api.BranchConflict) {
+	conflict = conflict.CloneVT()
+	for _, item := range conflict.GetStale() {
+		item.Diff = ""
+	}
+	j.note(event, conflict)
+	// Any save makes the reads that the branch owes, sooner than a refresh would. That can cost one more conflict.
+	if conflict != nil {
+		if _, err := p.Mount.Save([]string{""}, func(int64) error { return nil }); err != nil {
+			j.t.Error(err)
+		}
+	}
+}
+
 func (j *journey) found(command *lifecycle.Command) (_ int, err error) {
 	for range 4 {
 		j.use(command.Socket)
@@ -186,7 +208,7 @@ func (j *journey) use(calls agent.Calls) {
 func (j *journey) drive(p *process) (int, error) {
 	if conflict := p.Open.Inherited(); conflict != nil {
 		j.reached["inherited"] = true
-		j.note("a sandbox inherits", conflict)
+		j.noteConflict(p, "a sandbox inherits", conflict)
 		p.hear(conflict)
 	}
 	for {
@@ -198,7 +220,7 @@ func (j *journey) drive(p *process) (int, error) {
 			j.rival()
 		case step < 15:
 			delivery, err := p.Socket.DeliverRefresh()
-			if j.note("refresh", delivery, err); err != nil {
+			if j.note("refresh", delivery.Serial, withoutDiffs(delivery.Stale), err); err != nil {
 				return 1, nil
 			}
 			if p.mayMove(); j.IntN(4) > 0 {
@@ -207,7 +229,7 @@ func (j *journey) drive(p *process) (int, error) {
 		case step == 15:
 			stale, err := p.Socket.Stale()
 			last, _ := p.Socket.LastDelivery()
-			j.note("stale", stale, err, last)
+			j.note("stale", withoutDiffs(stale), err, last.Serial, withoutDiffs(last.Stale))
 		case step == 16:
 			history := p.Socket.(agent.History)
 			j.note("describe", history.SetMessage(fmt.Sprint("message ", len(j.told))), history.SetAuthor("A <a@example.com>"))
@@ -217,7 +239,7 @@ func (j *journey) drive(p *process) (int, error) {
 		case step < 23:
 			conflict := p.commit("")
 			j.reached["restarted"] = j.reached["restarted"] || conflict.GetRestarted()
-			if j.note("commit", conflict); conflict == nil {
+			if j.noteConflict(p, "commit", conflict); conflict == nil {
 				return 1, nil
 			}
 		default:

@@ -147,11 +147,11 @@ func (r *record) load(from *pb.MovingRun) {
 }
 
 func (a *account) save(to *pb.MovingRun) {
-	saved := to.Saved
+	saved, rest := to.Saved, to.Standing
 	saved.Message, _ = a.ownMessage.Load().(string)
 	saved.Author, _ = a.author.Load().(string)
 	saved.Repairs, saved.Refreshes, saved.ReadHistory = a.repairs+a.origin.repairs, a.refreshed, a.readHistory.Load()
-	to.Standing.OwnRepairs, to.Standing.OriginAttempt, to.Standing.Mended = a.repairs, a.origin.attempt, a.mended.Load()
+	rest.OwnRepairs, rest.OriginAttempt, rest.OriginPolicy, rest.Mended = a.repairs, a.origin.attempt, a.origin.policy, a.mended.Load()
 }
 
 func (a *account) load(from *pb.MovingRun) {
@@ -161,7 +161,7 @@ func (a *account) load(from *pb.MovingRun) {
 	a.readHistory.Store(saved.ReadHistory)
 	a.origin.repairs, a.refreshed = saved.Repairs-from.Standing.GetOwnRepairs(), saved.Refreshes
 	if rest := from.Standing; rest != nil {
-		a.repairs, a.origin.attempt = rest.OwnRepairs, rest.OriginAttempt
+		a.repairs, a.origin.attempt, a.origin.policy = rest.OwnRepairs, rest.OriginAttempt, rest.OriginPolicy
 		a.mended.Store(rest.Mended)
 	}
 }

@@ -21,8 +21,9 @@ type origin struct {
 	// current is the one that the session began with, and repairs how many had been made by then.
 	current string
 	repairs uint32
-	// attempt is the last in which a branch began.
+	// attempt is the last in which a branch began, and policy the version of the merge policy at that time.
 	attempt uint32
+	policy  uint64
 	// scratchTimes are those of the current one's scratch folders.
 	scratchTimes *branch.ScratchTimes
 }
@@ -183,17 +184,19 @@ func (s *session) resumeOnce(saved *pb.SavedRun, last former) error {
 			return err
 		}
 	}
-	if last.attempt == s.origin.attempt || last.attempt != 0 && !last.mended && !s.spec.Open {
+	hadItsChance := last.attempt == s.origin.attempt || last.attempt != 0 && !last.mended && !s.spec.Open
+	if hadItsChance && last.policy == s.origin.policy { // a new policy fails any refresh or repair
 		return s.staleSnapshot(conflicts, false)
 	}
 	s.notice("%s has changed since the snapshot read it, so this run must refresh or repair to land", conflicts[0].Path)
-	return s.oweUnlessAble(stale, last.attempt != 0 && s.spec.Open)
+	return s.oweUnlessAble(saved, stale, last.attempt != 0 && s.spec.Open)
 }
 
 // oweUnlessAble moves the branch past a snapshot's stale reads if no conflict could: the token's holder may not lose,
-// and an open branch that has started again would only do so once more.
-func (s *session) oweUnlessAble(stale []*pb.Stale, repairFailed bool) error {
-	if len(stale) == 0 || !repairFailed && !s.attempt.Load().Token {
+// and a branch that has started again, or is older than the policy, would only start from the same snapshot once more.
+func (s *session) oweUnlessAble(saved *pb.SavedRun, stale []*pb.Stale, repairFailed bool) error {
+	newPolicy := world{Run: s.Run}.Settings().PolicyVersion > saved.Branch.Version
+	if len(stale) == 0 || !repairFailed && !newPolicy && !s.attempt.Load().Token {
 		return nil
 	}
 	return s.branch.OweStaleReads(judge{s})
@@ -238,7 +241,7 @@ func (s *session) resumeIfAble(saved *pb.SavedRun) error {
 	}
 	s.notice("going on from snapshot %s", s.origin.current)
 	s.start.stale = false // after a conflict, the command can do its work from the beginning
-	return s.oweUnlessAble(stale, false)
+	return s.oweUnlessAble(saved, stale, false)
 }
 
 // beginWithout is beginAnew for a last snapshot that cannot be had.

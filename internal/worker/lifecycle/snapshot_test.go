@@ -75,3 +75,33 @@ func TestARunResumesFromTheBeginningIfItsSnapshotIsCollected(t *testing.T) {
 		t.Errorf("its agent did not run: %v", receipt)
 	}
 }
+
+func TestAStaleSnapshotLandsThoughThePolicyChangesUnderItsAgent(t *testing.T) {
+	const rule = "[[merge]]\npath = 'NEWS'\nrule = 'append'\n"
+	c := newToyCluster(t, map[string]string{"NEWS": "start\n", "notes": "one\n"})
+	c.workspace.SetPolicy(rule)
+	var snapshot string
+	changes := 2
+	c.programs = map[string]func(*lifecycle.Command) (int, error){
+		"founder": func(command *lifecycle.Command) (_ int, err error) {
+			_, _ = command.Socket.ReadFile("notes")
+			_ = command.Socket.Append("NEWS", []byte("entry\n"))
+			snapshot, err = command.Socket.(agent.Snapshotter).SaveSnapshot(nil, nil)
+			return 0, err
+		},
+		"rival": func(command *lifecycle.Command) (int, error) { return 0, command.Socket.Remove("notes") },
+		"agent": func(command *lifecycle.Command) (int, error) {
+			if changes--; changes >= 0 {
+				c.workspace.SetPolicy(rule)
+			}
+			_, _ = agent.Receive(command.Socket, command.Socket.DeliverRefresh)
+			return 0, nil
+		},
+	}
+	c.execute(&api.RunSpec{Id: "founder", Command: []string{"founder"}, DryRun: true})
+	c.execute(&api.RunSpec{Id: "rival", Command: []string{"rival"}})
+	receipt := c.execute(&api.RunSpec{Id: "run", Command: []string{"agent"}, FromSnapshot: snapshot})
+	if news := c.workspace.Files()["NEWS"]; news != "start\nentry\n" {
+		t.Errorf("NEWS has %q, and the run ended with %v", news, receipt)
+	}
+}

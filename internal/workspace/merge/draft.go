@@ -35,6 +35,11 @@ type Draft struct {
 // Base returns the content that the draft started from.
 func (d *Draft) Base() rope.Rope { return d.base }
 
+// IsUnder reports whether the draft was made under a rule. Only Keys has a format.
+func (d *Draft) IsUnder(rule Rule) bool {
+	return d.rule.Kind == rule.Kind && d.rule.Checked == rule.Checked && (rule.Kind != Keys || d.rule.Format == rule.Format)
+}
+
 // NewDraft starts from the file's committed content.
 func NewDraft(rule Rule, base rope.Rope) *Draft {
 	return &Draft{rule: rule, base: base, content: base, typed: map[string]*pb.Splice{}}
