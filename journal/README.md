@@ -46,6 +46,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [auto-apply](auto-apply.md) | How do agents whose builds read everything land side by side? |
 | [keeping-work-whole](keeping-work-whole.md) | Who may pay for a stale read, and what does a run keep in the middle of a repair? |
 | [snapshots](snapshots.md) | How does work outlive its run or its worker, and land only once? *Its moves are superseded by handing-over-a-branch* |
+| [one-value-for-a-runs-work](one-value-for-a-runs-work.md) | How does no way of saving or beginning a branch leave out part of its work? |
 | [handing-over-a-branch](handing-over-a-branch.md) | How does an open branch move, so that no failure of the move costs its work? |
 | [calls](calls.md) | How do nodes call each other? |
 | [pushing-conflicts](pushing-conflicts.md) | How does an attempt learn that it is doomed, without polling the leader? |

@@ -434,6 +434,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A sparse file in scratch ruined a repair](sparse-scratch-ruins-a-repair.md) | moves | fixed |
 | [A kept link made a resumed run repeat its turns](kept-link-makes-resume-repeat-turns.md) | moves | fixed |
 | [A move emptied $HOME unannounced](move-silently-empties-home.md) | moves | fixed |
+| [A move lost the work that an open branch had set aside](move-loses-a-restarted-branchs-work.md) | moves | fixed |
 | [A move ended a branch whose image had been removed](move-destroys-branch-of-removed-image.md) | moves | fixed |
 | [A move forgot the last refresh](move-forgets-the-last-refresh.md) | moves | fixed |
 | [A move lost files that a command was moving](move-loses-files-of-a-running-command.md) | moves | fixed |
@@ -851,7 +852,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An import dropped a line that an agent had added too (open)](import-swallows-an-equal-addition.md) | imports | open |
 | [A file that git's own lists ignore lands unseen (open)](excluded-file-lands-unseen.md) | git | open |
 | [A lock on an image's file is felt by another tenant (open)](lock-on-an-image-stops-another-tenant.md) | sandbox | open |
-| [A stale snapshot could not land after a change of policy (open)](snapshot-cannot-land-after-a-policy-change.md) | repairs | open |
+| [A stale snapshot could not land after a change of policy](snapshot-cannot-land-after-a-policy-change.md) | repairs | fixed |
 | [A narrowed prefix threw away a run's work](narrowed-prefix-throws-away-the-work.md) | tenants | fixed |
 | [`image add` failed beside a removal](image-add-fails-beside-a-removal.md) | images | fixed |
 | [The tenant `default`'s limits stopped the operator](default-time-limit-kills-the-operators-revert.md) | tenants | fixed |
@@ -860,4 +861,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git commit .` took in a rival's change](commit-of-a-folder-takes-a-rivals-change.md) | git | fixed |
 | [A file that never lands ran its rule's check](ignored-file-runs-a-rule-check.md) | rules | fixed |
 | [A run from a snapshot landed under the old policy](snapshot-run-lands-under-the-old-policy.md) | repairs | fixed |
-| [A snapshot's edit merged under a withdrawn rule](snapshot-edit-merges-under-the-withdrawn-rule.md) | repairs | fixed in part |
+| [A snapshot's edit merged under a withdrawn rule](snapshot-edit-merges-under-the-withdrawn-rule.md) | repairs | fixed |
