@@ -221,7 +221,7 @@ func (j *journey) drive(p *process) (int, error) {
 		case step < 15:
 			delivery, err := p.Socket.DeliverRefresh()
 			if j.note("refresh", delivery.Serial, withoutDiffs(delivery.Stale), err); err != nil {
-				return 1, nil
+				return 1, nil //nolint:nilerr // the run has stopped its supervisor
 			}
 			if p.mayMove(); j.IntN(4) > 0 {
 				j.note("acknowledge", p.Socket.Acknowledge(delivery.Serial))
