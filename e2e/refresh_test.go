@@ -44,9 +44,10 @@ func TestRefresh(t *testing.T) {
 		if strings.Contains(got, "unread") || b.refresh() != "" {
 			t.Errorf("it told of something twice, or of what was not read:\n%s", got)
 		}
-		b.prints("a\nnew\nlonger\nlonger\nold\nA\nb\nc\nd\nE\n1\n",
+		b.prints("a\nnew\nlonger\nold\nold\nA\nb\nc\nd\nE\n1\n",
 			b.script("ls src; cat src/a /proc/$(cat /tmp/pid)/fd/0 a.o text unread; test src/a -nt a.o")...)
-		if receipt := b.commit(0); receipt.Attempts != 1 || receipt.Refreshes != 1 {
+		contains(t, b.refresh(), "a program that opened src/a before it changed has read its old bytes")
+		if receipt := b.commit(0); receipt.Attempts != 1 || receipt.Refreshes != 2 {
 			t.Errorf("got %v", receipt)
 		}
 		c.prints("paid\n", "cat", "work")

@@ -118,6 +118,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [scratch-automount](scratch-automount.md) | How does a run that writes no temporary file avoid the cost of a volume? |
 | [an-ordinary-container](an-ordinary-container.md) | Where do temporary files go, how does a sandbox show its limits, and who is killed for memory? |
 | [images](images.md) | Where does a cluster keep OCI images, and do real projects work in them? |
+| [held-files](held-files.md) | What does a program that has a file open see once a refresh has replaced it? |
 | [pausing-a-sandbox](pausing-a-sandbox.md) | How does a typed call change a file that a program is reading or has mapped? |
 | [a-ready-reply](a-ready-reply.md) | What was left in a lookup's round trip, and in a build's waits for the stores? *Its waits are superseded by a-fast-mount* |
 | [a-fast-mount](a-fast-mount.md) | How does a worker's cache stay true while commits flow, and why is there no overlay or write-back cache? *What it left is superseded by the-mounts-floor* |

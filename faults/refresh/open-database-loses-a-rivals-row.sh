@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # An agent has a SQLite database open in WAL mode, with a row of its own in the log. A rival adds a row, and the agent's `submit` loses.
-# The open database counts as read again, but SQLite goes on with its log, and copies that over the rival's page when it closes.
+# SQLite must not go on with its log, and copy that over the rival's page when it closes.
 # All three rows must land. CONTROL=1 uses a rollback journal, so that the agent has written the database, and is run again.
 . "$(dirname "$0")/../lib.sh"
 up

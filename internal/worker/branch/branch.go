@@ -125,7 +125,7 @@ type Branch struct {
 	times  times
 	sights Sights
 
-	running running
+	old oldFiles
 	// droppedBy has, for each file whose change was dropped, the version that the branch was moving to.
 	droppedBy map[string]uint64
 

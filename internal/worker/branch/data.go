@@ -98,7 +98,7 @@ func (b *Branch) read(key keys.Key, name string) error {
 		}
 		b.record(key, name)
 	}
-	b.pay(name)
+	b.payKey(key, name)
 	b.see(name)
 	return nil
 }
@@ -207,7 +207,7 @@ func (b *Branch) getContext(key string) (value contextValue, err error) {
 	}
 	if current != nil {
 		b.record(keys.Context(key), name)
-		b.pay(name)
+		b.payKey(keys.Context(key), name)
 		return contextValue{current[0].Content, current[0].Kind == pb.Entry_VALUE}, nil
 	}
 	if err := b.read(keys.Context(key), name); err != nil {
@@ -231,7 +231,7 @@ func (b *Branch) changeContext(verb string, m *pb.Mutation) error {
 			return err
 		}
 		b.data.cancel(contextKind+m.Key, func(other *pb.Mutation) bool { return other != m })
-		b.pay(contextKind + m.Key)
+		b.payKey(keys.Context(m.Key), contextKind+m.Key)
 		return nil
 	})
 }

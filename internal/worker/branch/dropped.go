@@ -50,11 +50,11 @@ func copiedFile(m *pb.Mutation) *file {
 
 // keepDropped copies a change to a file, in place of any earlier one at its path.
 func (b *Branch) keepDropped(path string, fork uint64, before, after *file) error {
-	delete(b.dropped, path)
+	delete(b.dropped, NameOfPath(path))
 	change, errAfter := b.copyFile(path, after)
 	former, errBefore := b.copyFile(path, before)
-	d := b.droppedAt(path, fork)
-	d.Changes, d.Before = []*pb.Mutation{change}, former
+	d := b.droppedAt(NameOfPath(path), fork)
+	d.Name, d.Changes, d.Before = path, []*pb.Mutation{change}, former
 	return cmp.Or(errAfter, errBefore)
 }
 
@@ -74,7 +74,7 @@ func (b *Branch) DroppedBetween(from, to uint64) (paths []string) {
 func (b *Branch) copyDropped(wanted func(name string) bool) (copies []*pb.Dropped) {
 	for _, name := range slices.Sorted(maps.Keys(b.dropped)) {
 		if d := b.dropped[name]; wanted(name) {
-			copies = append(copies, &pb.Dropped{Name: name, Fork: d.Fork, Before: d.Before, Changes: slices.Clone(d.Changes), Shown: d.Shown})
+			copies = append(copies, &pb.Dropped{Name: d.Name, Fork: d.Fork, Before: d.Before, Changes: slices.Clone(d.Changes), Shown: d.Shown})
 		}
 	}
 	return copies
@@ -83,8 +83,8 @@ func (b *Branch) copyDropped(wanted func(name string) bool) (copies []*pb.Droppe
 // adoptDropped takes over copies that another branch made.
 func (b *Branch) adoptDropped(copies []*pb.Dropped) {
 	for _, from := range copies {
-		d := b.droppedAt(from.Name, from.Fork)
-		d.Before, d.Changes, d.Shown = from.Before, slices.Clone(from.Changes), from.Shown
+		d := b.droppedAt(NameOfDropped(from), from.Fork)
+		d.Name, d.Before, d.Changes, d.Shown = from.Name, from.Before, slices.Clone(from.Changes), from.Shown
 		b.space.dropped += int64(d.SizeVT())
 	}
 }
@@ -123,8 +123,8 @@ func (b *Branch) Inherit() error {
 		}
 		written := b.redoneNames(effects.Mutations)
 		for _, item := range b.forgotten {
-			if d := b.dropped[item.Path]; d != nil && item.Dropped && !written[d.Name] {
-				b.owed[d.Name] = true
+			if d := b.dropped[item.Path]; d != nil && item.Dropped && !written[item.Path] {
+				b.owed[item.Path] = true
 				if err := b.show(d); err != nil {
 					return err
 				}
@@ -187,7 +187,7 @@ func (b *Branch) dropShown() error {
 		}
 		err := r.dropDependents()
 		for _, d := range shown {
-			b.dropped[d.Name].Shown = false
+			b.dropped[NameOfDropped(d)].Shown = false
 		}
 		return err
 	})
@@ -196,7 +196,7 @@ func (b *Branch) dropShown() error {
 // dropBlind drops the writes to files and context keys whose change nobody has been told of. They rest on the stale read.
 func (r *rebase) dropBlind() error {
 	for _, item := range r.owedChanges() {
-		if e := r.paths[item.Path]; e != nil && r.written[item.Path] {
+		if e := r.paths[pathOf(item.Path)]; e != nil && r.written[item.Path] {
 			r.dependents = append(r.dependents, dependent{e, 1 + item.Version})
 		}
 		if d := r.byName[item.Path]; d != nil {
@@ -292,11 +292,4 @@ func (b *Branch) redoneNames(mutations []*pb.Mutation) map[string]bool {
 		}
 	}
 	return names
-}
-
-func nameOf(m *pb.Mutation) string {
-	if m.Op <= pb.Mutation_DELETE_FILE {
-		return m.Key
-	}
-	return kindOf(m) + m.Key
 }

@@ -334,7 +334,7 @@ func (b *Branch) names(dir string) ([]Entry, error) {
 			return nil, err
 		}
 	}
-	b.pay(dir + "/")
+	b.pay(NameOfPath(dir) + "/")
 	b.see(dir + "/")
 
 	names := make([]Entry, 0, len(e.listing)+len(e.children))

@@ -57,7 +57,7 @@ func (b *Branch) renamesAmong(written map[string]bool) (groups []*pb.Kept_Rename
 		group := &pb.Kept_Renames{}
 		for todo := []*entry{first}; len(todo) > 0; todo = todo[1:] {
 			if e := todo[0]; !seen[e] {
-				if seen[e], todo = true, append(todo, e.renames...); written[e.path] {
+				if seen[e], todo = true, append(todo, e.renames...); written[e.name()] {
 					group.Paths = append(group.Paths, e.path)
 				}
 			}

@@ -275,6 +275,11 @@ func (b *Branch) loadSearch(saved *pb.SavedSearch) error {
 func (b *Branch) loadDebts(saved *pb.SavedBranch) {
 	b.owed, b.since, b.untold = setOf(saved.Owed), saved.StaleSince, len(saved.Debts) > 0
 	b.adoptDropped(saved.DroppedWrites)
+	for key, name := range b.otherNames {
+		if b.owed[name] {
+			b.oweKey(key, name)
+		}
+	}
 	for _, name := range saved.Dropped { // release 0.4 saved only these
 		b.droppedAt(name, 0)
 	}

@@ -50,6 +50,7 @@ func (b *Branch) changeAll(body func()) error {
 		b.mu.Lock()
 		defer b.leave()
 		body()
+		b.old.oweAgain(&b.debts)
 	})
 	if refusal != nil {
 		FS{Branch: b}.Fail(refusal)
@@ -63,14 +64,18 @@ func (b *Branch) mirrored(paths []string, apply func()) error {
 		apply()
 		return nil
 	}
+	var offered map[string]*OldFile
+	defer func() {
+		for _, untaken := range offered {
+			untaken.handle.Close()
+		}
+	}()
 	return (*mirror).Change(paths, func() (changed []string) {
-		b.mu.Lock()
-		b.running.replaced = nil
-		b.mu.Unlock()
 		apply()
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		changed, b.notices = b.notices, nil
+		offered, b.old.offered, b.old.left = b.old.left, b.old.left, nil
 		return changed
 	})
 }

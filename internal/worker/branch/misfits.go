@@ -31,7 +31,7 @@ func (b *Branch) OweMisfits(kept *pb.Kept, stale, leftOut []string) ([]agent.Sta
 		}
 		err := b.rebaseInPlace(func(r *rebase) error {
 			for _, d := range b.forgotten {
-				if e := b.paths[d.Path]; e != nil && d.Dropped {
+				if e := b.paths[pathOf(d.Path)]; e != nil && d.Dropped {
 					r.noteRenames(e, 1+d.Version)
 					e.renames = nil
 				}
@@ -88,7 +88,7 @@ func (m *misfits) describeDropped(item *agent.Stale, d *pb.Dropped) error {
 }
 
 func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
-	b, path := m.theirs.Branch, item.Path
+	b, path := m.theirs.Branch, pathOf(item.Path)
 	e, err := b.resolve(path, strict)
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
 		ours = Bytes(change.Mode, change.Body.GetInline())
 	case pb.Mutation_EDIT_FILE:
 		if before.size() > diffFileSize {
-			b.droppedAt(path, m.version)
+			b.droppedAt(item.Path, m.version)
 			return nil
 		}
 		content, err := b.originRope(before)

@@ -17,6 +17,8 @@ type debts struct {
 	// owed has the names that are yet to be read again, and looked the paths that have been looked up meanwhile.
 	owed, looked map[string]bool
 	owedSearches []*recordedSearch
+	// owedKeys has those of the names that no listing can pay for, though one may share them.
+	owedKeys map[string]bool
 	// dropped has the writes that rested on them, by name.
 	dropped map[string]*pb.Dropped
 	// forgotten has all that it takes to report the reads and to make them again, in the order found.
@@ -38,10 +40,20 @@ type debt struct {
 	search *recordedSearch
 	// A silent debt is about nothing that the agent was shown, or that changed.
 	silent bool
+	// ofOld says that a program has used the file that a move took from the path.
+	ofOld bool
 	// reported is what a repair found at the path.
 	reported *pb.Entry
 	// Each reread records a read at the branch's version, and returns a diff from what the agent saw.
 	rereads []func(*differ) (string, error)
+}
+
+// oweUntold adds a debt that no move has found.
+func (all *debts) oweUntold(d *debt) {
+	if all.owed == nil {
+		all.owed = map[string]bool{}
+	}
+	all.forgotten, all.owed[d.Path], all.untold, all.looked = append(all.forgotten, d), true, true, nil
 }
 
 func (b *Branch) owes(item *debt) bool {
@@ -63,7 +75,7 @@ func (b *Branch) dropPaid(wanted func(*debt) bool) {
 			}
 			return false
 		}
-		e := b.paths[d.Path]
+		e := b.paths[pathOf(d.Path)]
 		if d.reported == nil || e.base == nil || e.contentRead || e.base.Kind == d.reported.Kind && e.base.Version == d.reported.Version {
 			return true
 		}
@@ -73,12 +85,14 @@ func (b *Branch) dropPaid(wanted func(*debt) bool) {
 }
 
 // What lay in a directory cannot be read once that is gone, so seeing that it is gone pays for it.
-func (b *Branch) isOwed(name string) bool { return b.owed[name] && !b.seenGone(keys.Parent(name)) }
+func (b *Branch) isOwed(name string) bool {
+	return b.owed[name] && (namesValue(name) || !b.seenGone(keys.Parent(pathOf(name))))
+}
 
 // seenGone reports whether the agent has been shown that there is no directory at a path.
 func (b *Branch) seenGone(dir string) bool {
 	for ; dir != ""; dir = keys.Parent(dir) {
-		if e := b.paths[dir]; b.looked[dir] && e.known() && !e.isDir() && !b.owed[dir] {
+		if e := b.paths[dir]; b.looked[dir] && e.known() && !e.isDir() && !b.owed[NameOfPath(dir)] {
 			return true
 		}
 	}
@@ -142,6 +156,7 @@ func (b *Branch) Unheard() bool {
 // Untold returns the report of the debts that no program has been told of, and leaves the branch as a repair would:
 // with no change to any name that it reports.
 func (b *Branch) Untold() (stale []agent.Stale, err error) {
+	b.old.sync(b)
 	err = b.changeDebts(b.hasUntold, func() error {
 		if err := b.dropShown(); err != nil {
 			return err
@@ -169,12 +184,12 @@ func (b *Branch) Told() {
 		for _, d := range b.forgotten { // or the mirror would answer with what it was given meanwhile
 			if d.search != nil {
 				b.notice(d.search.Path)
-			} else {
-				b.notice(strings.TrimSuffix(d.Path, "/"))
+			} else if !namesValue(d.Path) {
+				b.notice(strings.TrimSuffix(pathOf(d.Path), "/"))
 			}
 		}
 		err := b.dropShown()
-		b.untold, b.asMade = false, false
+		b.untold, b.asMade, b.old.untold = false, false, nil
 		b.obeyNewIgnores()
 		return b.stored(err)
 	})
@@ -209,7 +224,7 @@ func (b *Branch) pay(name string) {
 // payPath is pay for a path that has been looked up.
 func (b *Branch) payPath(path string) {
 	b.see(path)
-	if b.pay(path); b.untold || len(b.forgotten) == 0 || b.paths[path] == nil {
+	if b.pay(NameOfPath(path)); b.untold || len(b.forgotten) == 0 || b.paths[path] == nil {
 		return
 	}
 	if b.looked == nil {
@@ -227,10 +242,11 @@ func (b *Branch) Looks() uint64 {
 
 // stillOwing keeps the runtime's own look at a path from paying for it, if the result is called after that look.
 func (b *Branch) stillOwing(path string) (restore func()) {
-	owed, looked, looks := b.owed[path], b.looked[path], b.looks
+	name := NameOfPath(path)
+	owed, looked, looks := b.owed[name], b.looked[path], b.looks
 	return func() {
 		if b.looks = looks; owed {
-			b.owed[path] = true
+			b.owed[name] = true
 		}
 		if !looked {
 			delete(b.looked, path)
@@ -241,9 +257,13 @@ func (b *Branch) stillOwing(path string) (restore func()) {
 // readListing is read for a listing of context keys. All the listings of a folder have one key and one name, which is
 // paid for once each of them has been covered.
 func (b *Branch) readListing(prefix string) error {
-	restore := b.stillOwing(listingName(prefix))
-	err := b.read(keys.ContextRange(prefix), listingName(prefix))
-	if restore(); err != nil {
+	name := listingName(prefix)
+	owed, looks := b.owed[name], b.looks
+	err := b.read(keys.ContextRange(prefix), name)
+	if b.looks = looks; owed {
+		b.owed[name] = true
+	}
+	if err != nil {
 		return err
 	}
 	if _, known := b.listed[prefix]; !known {
@@ -255,20 +275,49 @@ func (b *Branch) readListing(prefix string) error {
 	if b.untold || len(b.owed) == 0 {
 		return nil
 	}
-	covered := true
 	for other := range b.listed {
-		if listingName(other) == listingName(prefix) {
-			b.listed[other] = b.listed[other] || strings.HasPrefix(other, prefix)
-			covered = covered && b.listed[other]
+		if listingName(other) == name && strings.HasPrefix(other, prefix) {
+			b.listed[other] = true
 		}
 	}
-	if covered {
-		b.pay(listingName(prefix))
+	if !b.owesListing(name) && !b.owedKeys[name] {
+		b.pay(name)
 	}
 	maps.DeleteFunc(b.owed, func(name string, _ bool) bool {
-		return b.dropped[name] != nil && strings.HasPrefix(name, contextKind+prefix)
+		return b.dropped[name] != nil && strings.HasPrefix(name, contextKind+prefix) && !b.owesListing(name)
 	})
 	return nil
+}
+
+// owesListing reports whether some listing of context keys that has a name is stale, and has not been covered since.
+func (b *Branch) owesListing(name string) bool {
+	for prefix, current := range b.listed {
+		if !current && listingName(prefix) == name {
+			return true
+		}
+	}
+	return false
+}
+
+// payKey is pay for a context key, counter or mailbox that has been read or set.
+func (b *Branch) payKey(key keys.Key, name string) {
+	if !sharesName(key, name) || b.untold {
+		b.pay(name)
+	} else if delete(b.owedKeys, name); b.owesListing(name) {
+		b.looks++
+	} else {
+		b.pay(name)
+	}
+}
+
+// oweKey notes that the name of a key is owed for that key's sake.
+func (all *debts) oweKey(key keys.Key, name string) {
+	if sharesName(key, name) {
+		if all.owedKeys == nil {
+			all.owedKeys = map[string]bool{}
+		}
+		all.owedKeys[name] = true
+	}
 }
 
 func (b *Branch) noteListed(prefix string, current bool) {

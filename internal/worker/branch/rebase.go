@@ -227,7 +227,7 @@ func (r *rebase) moveListing(e *entry) error {
 	if err := r.restoreDirs(e.path, changedAt); err != nil {
 		return err
 	}
-	r.owe(e.path+"/", changedAt).onRefresh(r.rereadListing(e, e.listing))
+	r.owe(NameOfPath(e.path)+"/", changedAt).onRefresh(r.rereadListing(e, e.listing))
 	e.listing, e.namesRead = nil, false
 	r.readCount--
 	r.notice(e.path)
@@ -245,7 +245,7 @@ func (r *rebase) moveEntry(e *entry) error {
 	if err := r.makeWay(e, c.at); err != nil {
 		return err
 	}
-	r.noteReplaced(e, c.at)
+	r.old.leave(r.Branch, e, r.before)
 	mayMerge, old := r.mayMerge(e, c), *e
 	r.forget(e)
 	defer r.unlink(&old)
@@ -261,14 +261,14 @@ func (r *rebase) moveEntry(e *entry) error {
 		r.hidden = true
 		return nil
 	}
-	r.debtOf(e.path).onRefresh(r.rereadPath(e, &old, c))
-	r.debtOf(e.path).reported = c.after.stored
-	return r.handBack(r.owe(e.path, c.at), &old, r.seen)
+	r.debtOf(e.name()).onRefresh(r.rereadPath(e, &old, c))
+	r.debtOf(e.name()).reported = c.after.stored
+	return r.handBack(r.owe(e.name(), c.at), &old, r.seen)
 }
 
 // handBack gives a debt the change to a file that the branch has dropped. Its base is true at fork.
 func (r *rebase) handBack(d *debt, old *entry, fork uint64) error {
-	if !r.written[old.path] {
+	if !r.written[old.name()] {
 		return nil
 	}
 	if r.droppedBy == nil {
@@ -276,7 +276,7 @@ func (r *rebase) handBack(d *debt, old *entry, fork uint64) error {
 	}
 	r.droppedBy[old.path] = r.head
 	before, ours := origin{r.world.At(fork), old.path, old.base}.file(), cmp.Or(old.file, &file{})
-	if earlier := r.dropped[old.path]; earlier.GetShown() {
+	if earlier := r.dropped[old.name()]; earlier.GetShown() {
 		return r.handBackShown(d, earlier, ours)
 	}
 	diff, err := r.own.files(old.path, before, ours)
@@ -304,7 +304,7 @@ func (r *rebase) carry(e, old *entry, c *change) (merged bool, err error) {
 	switch {
 	case old.reliance != excusable:
 	case r.refreshing && !r.deferred:
-		r.owe(e.path, c.at).onRefresh(func(diffs *differ) (string, error) {
+		r.owe(e.name(), c.at).onRefresh(func(diffs *differ) (string, error) {
 			return diffs.paths(c.before, c.after)
 		})
 	default:
@@ -322,7 +322,7 @@ func (r *rebase) excuse(path string, c *change) error {
 		return nil
 	}
 	diff, err := r.merged.paths(c.before, c.after)
-	r.noteUnreported(agent.Stale{Path: path, Version: c.at - 1, Diff: diff})
+	r.noteUnreported(agent.Stale{Path: NameOfPath(path), Version: c.at - 1, Diff: diff})
 	return err
 }
 
@@ -411,14 +411,14 @@ func (r *rebase) dropDependents() error {
 		if err := r.makeWay(e, changedAt); err != nil {
 			return err
 		}
-		r.noteReplaced(e, changedAt)
+		r.old.leave(r.Branch, e, r.before)
 		old := *e
 		r.forget(e)
 		r.noteRenames(&old, changedAt)
-		r.debtOf(e.path).onRefresh(r.rereadPath(e, &old, nil))
+		r.debtOf(e.name()).onRefresh(r.rereadPath(e, &old, nil))
 		var err error
-		if r.written[e.path] {
-			err = r.handBack(r.owe(e.path, changedAt), &old, r.head) // it may have been merged
+		if r.written[e.name()] {
+			err = r.handBack(r.owe(e.name(), changedAt), &old, r.head) // it may have been merged
 		}
 		if r.unlink(&old); err != nil {
 			return err

@@ -50,7 +50,7 @@ func (r *rebase) movePlace(e *entry, c *change) error {
 	if old.base.Kind == e.base.Kind {
 		return nil
 	}
-	r.owe(e.path, c.at).onRefresh(r.rereadPath(e, &old, c))
+	r.owe(e.name(), c.at).onRefresh(r.rereadPath(e, &old, c))
 	return r.restoreDirs(e.path, c.at)
 }
 

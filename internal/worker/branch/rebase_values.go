@@ -44,6 +44,7 @@ func (r *rebase) moveValues() error {
 			continue
 		}
 		d := r.owe(name, r.changedAt[key])
+		r.oweKey(key, name)
 		d.onRefresh(r.rereadValue(key, name))
 		r.values[name] = key
 		if err := r.dropValues(d, func(m *pb.Mutation) bool { return r.dropsValue(key, m) }); err != nil {

@@ -21,28 +21,23 @@ var errRefreshFirst = withErrno(
 //
 // It drops no write. If it would have to, it leaves the branch as it is and returns a *Conflict, which the caller
 // counts as an abort before it calls RefreshAfterAbort. The judge is the guard's, or stands in if that has none.
-// There is a *Conflict too once the branch is Torn.
 func (b *Branch) Refresh(judge Judge) ([]agent.Stale, error) {
+	b.old.sync(b)
 	if current, err := b.advance(judge); current || err != nil {
 		return nil, err
 	}
-	stale, err := b.refresh(judge, false, b.refusal)
-	return stale, cmp.Or(err, b.tornConflict())
+	return b.refresh(judge, false, b.refusal)
 }
 
 // RefreshAfterAbort is Refresh for a branch that may be sealed, and that may drop writes. Each is handed back.
 // The guard is the new attempt's. The error is ErrCannotRepair if only a new branch will do.
 func (b *Branch) RefreshAfterAbort(judge Judge, guard Guard) ([]agent.Stale, error) {
-	stale, err := b.refresh(judge, true, func() error {
+	return b.refresh(judge, true, func() error {
 		if b.sealed == nil {
 			return b.refusal() // it has had the guard since BetweenAttempts
 		}
 		return b.reopen(guard)
 	})
-	if err = cmp.Or(err, b.Torn()); err != nil {
-		return nil, err
-	}
-	return stale, nil
 }
 
 // BetweenAttempts makes every call wait while the next attempt begins, and gives the branch that attempt's guard.
@@ -129,12 +124,16 @@ func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 	if r.policyChanged() && mayDrop {
 		return nil, errNewPolicy
 	}
+	held := r.findUnfinished()
 	if !mayDrop {
 		if drops, err := r.wouldDrop(); err != nil {
 			return nil, err
-		} else if drops {
-			return nil, &Conflict{r.changed}
+		} else if drops || held.drops() {
+			return nil, &Conflict{slices.Concat(r.changed, r.old.stale())}
 		}
+	}
+	if err := r.dropUnfinished(held); err != nil {
+		return nil, err
 	}
 	redone := b.redoneNames(effects.Mutations)
 	b.dropPaid(func(d *debt) bool { return d.Dropped && (b.standIn || !redone[d.Path]) }) // no look hands a dropped write back
@@ -143,6 +142,7 @@ func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 	}
 	b.obeyNewIgnores()
 	stale, err := b.payDebts()
+	b.old.untold = nil
 	return stale, b.stored(err)
 }
 
@@ -159,7 +159,7 @@ func (b *Branch) payDebts() (stale []agent.Stale, err error) {
 				d.Diff += diff
 			}
 		}
-		if !d.silent || d.Diff != "" && b.rules.CanSee(d.Path) {
+		if !d.silent || d.Diff != "" && b.rules.CanSee(pathOf(d.Path)) {
 			stale = append(stale, d.Stale)
 		}
 	}
@@ -203,7 +203,7 @@ func (r *rebase) wouldDropAt(e *entry) (bool, error) {
 		merges, err := r.wouldMerge(e.file, c)
 		return !merges, err
 	}
-	return r.written[e.path] || e.dir || len(e.renames) > 0, nil
+	return r.written[e.name()] || e.dir || len(e.renames) > 0, nil
 }
 
 func (r *rebase) wouldMerge(ours *file, c *change) (bool, error) {

@@ -28,16 +28,17 @@ func (b *Branch) Restart(version uint64, guard Guard) {
 
 func (b *Branch) restart(version uint64, guard Guard) {
 	b.guard = guardState{Guard: guard, checked: b.world.Now()}
+	b.discard()
 	b.moveTo(version)
 	b.options.Version = version
 	b.takeHanded()
-	b.discard()
 }
 
 // discard forgets every read and change of a branch that may have been used.
 func (b *Branch) discard() {
 	b.sealed, b.lostWrite = nil, false
 	for _, e := range b.entries {
+		b.old.leave(b, e, b.snapshot)
 		b.unlink(e)
 		b.notice(e.path)
 	}
@@ -57,7 +58,7 @@ func (b *Branch) Repair(guard Guard) (stale []agent.Stale, err error) {
 			stale, err = r.describe()
 		}
 	})
-	if err = cmp.Or(refusal, err, b.Torn()); err != nil {
+	if err = cmp.Or(refusal, err); err != nil {
 		return nil, err
 	}
 	return stale, nil
@@ -79,7 +80,11 @@ func (r *rebase) repair(guard Guard) error {
 	if r.policyChanged() {
 		return errNewPolicy
 	}
+	if err := r.dropUnfinished(r.findUnfinished()); err != nil {
+		return err
+	}
 	r.debts = debts{untold: r.untold}
+	r.old.oweAgain(&r.debts)
 	return r.move()
 }
 
@@ -103,8 +108,8 @@ func (r *rebase) describe() (stale []agent.Stale, err error) {
 			continue
 		}
 		item := d.Stale
-		if change := r.files[d.Path]; change != nil && d.search == nil {
-			item.Diff, err = diffs.files(d.Path, change.before.file(), change.after.file())
+		if change := r.files[pathOf(d.Path)]; change != nil && d.search == nil && !d.ofOld {
+			item.Diff, err = diffs.files(pathOf(d.Path), change.before.file(), change.after.file())
 		} else if key, isValue := r.values[d.Path]; isValue {
 			item.Diff, err = r.valueDiff(key, d.Path)(&diffs)
 		}

@@ -55,7 +55,7 @@ func (b *Branch) withUnreported(report []agent.Stale) []agent.Stale {
 		}
 	}
 	for _, item := range b.unreportedChanges() {
-		if b.space.names -= int64(len(item.Diff)); b.rules.CanRead(item.Path) {
+		if b.space.names -= int64(len(item.Diff)); b.rules.CanRead(pathOf(item.Path)) {
 			report = append(report, item)
 		}
 	}

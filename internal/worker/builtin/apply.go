@@ -116,24 +116,33 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, depended []string) error 
 			return err
 		}
 	}
+	var values Diverged // apart, since a path may look like one of their names
 	for _, m := range kept.Mutations {
-		if err := diverged.note("context:"+m.Key, j.redoValue(ctx, fork, m)); err != nil {
+		if err := values.note("context:"+m.Key, j.redoValue(ctx, fork, m)); err != nil {
 			return err
 		}
 	}
 	j.Branch.TieRenames(kept)
+	leftOut := append(namesOfPaths(diverged.Names), values.Names...)
+	diverged.Names = append(diverged.Names, values.Names...)
 	for _, dropped := range kept.Dropped {
-		diverged.Names = append(diverged.Names, dropped.Name)
+		diverged.Names, leftOut = append(diverged.Names, dropped.Name), append(leftOut, branch.NameOfDropped(dropped))
 	}
-	leftOut := diverged.Names
-	diverged.Names = distinct(slices.Concat(depended, leftOut))
+	diverged.Names = distinct(slices.Concat(depended, diverged.Names))
 	if j.Repairs {
 		var err error
-		if diverged.Stale, err = j.Branch.OweMisfits(kept, diverged.Names, leftOut); err != nil {
+		if diverged.Stale, err = j.Branch.OweMisfits(kept, distinct(append(namesOfPaths(depended), leftOut...)), leftOut); err != nil {
 			return err
 		}
 	}
 	return diverged.orNil()
+}
+
+func namesOfPaths(paths []string) (names []string) {
+	for _, path := range paths {
+		names = append(names, branch.NameOfPath(path))
+	}
+	return names
 }
 
 func distinct(names []string) []string {

@@ -37,6 +37,8 @@ func (k socket) DeliverRefresh() (agent.Delivery, error) {
 		if stale, err = s.refreshAsAbort(conflict); err != nil {
 			s.handOver(err)
 		}
+	} else if errors.Is(err, branch.ErrCannotRepair) { // only the token's holder comes here, and it has no abort to count
+		s.handOver(s.rerun(err.Error()))
 	}
 	if err != nil {
 		return agent.Delivery{}, err

@@ -54,7 +54,8 @@ func (s *session) sealWork() error {
 		return nil
 	}
 	defer s.settleReplies()()
-	if why := s.undone(); why != "" {
+	// The use of an old file is owed too, but is judged once the seal has ruled out any more.
+	if why := s.undone(); why != "" && (s.branch.UsedOld() == nil || s.unheard.Load()) {
 		if s.start.stale && !s.repairedByCommand && !s.mended.Load() && !s.unheard.Load() {
 			return s.staleSnapshot(s.inheritedConflicts(), true)
 		}
@@ -72,6 +73,10 @@ func (s *session) sealWork() error {
 	}
 	if err := s.seal(); err != nil {
 		return s.keepIfNarrowed(err)
+	}
+	// A dry run that may not be run again keeps its changes, with the debt.
+	if conflict := s.branch.UsedOld(); conflict != nil && (!s.dry() || s.takeUncountedRerun()) {
+		return conflict
 	}
 	if err := s.checkScratch(); errors.Is(err, limits.ErrOutgrown) {
 		return s.outgrown()
@@ -92,11 +97,22 @@ func (s *session) sealWork() error {
 	return nil
 }
 
+// retryUnlessFree is retry, except where a program's use of an old file cannot count as an abort. A dry run has no
+// attempts, and the token's holder cannot lose.
+func (s *session) retryUnlessFree(conflict *branch.Conflict, repair bool) error {
+	if s.branch.UsedOld() == nil || !s.dry() && !s.attempt.Load().Token {
+		return s.retry(conflict, repair)
+	}
+	s.setAside()
+	if s.effects = nil; repair {
+		return nil
+	}
+	return s.again()
+}
+
 // undone says why the agent cannot have finished its work, or returns "". A dry run may keep what a snapshot owes.
 func (s *session) undone() string {
-	switch owed, torn := s.branch.Owed(), s.branch.Torn(); {
-	case torn != nil:
-		return torn.Error()
+	switch owed := s.branch.Owed(); {
 	case s.unheard.Load():
 		return "it did not wait to hear that its branch had started again, or had taken a message"
 	case len(s.deliveries.again().Stale) > 0:
@@ -165,7 +181,7 @@ func (s *session) repairsByCommand() bool {
 func (s *session) repairByCommand(conflict *branch.Conflict) (handOver bool, err error) {
 	s.leaveSlot()
 	repairs := s.repairsByCommand() && s.effects != nil && s.ctx.Err() == nil
-	if err := s.retry(conflict, repairs); err != nil || !repairs {
+	if err := s.retryUnlessFree(conflict, repairs); err != nil || !repairs {
 		return true, cmp.Or(err, errAgain)
 	}
 	if err := s.reenterSlot(); err != nil {
@@ -242,8 +258,10 @@ func (k socket) Stale() ([]agent.Stale, error) {
 
 func (k socket) Submit() (stale []agent.Stale, err error) {
 	s := k.session
-	if stale, err = s.tellUntold(); err != nil || len(stale) > 0 {
-		return stale, err
+	if s.branch.UsedOld() == nil { // for that the commit is turned back
+		if stale, err = s.tellUntold(); err != nil || len(stale) > 0 {
+			return stale, err
+		}
 	}
 	_, err = s.submitFromAgent(func() (bool, error) {
 		if stale, err = s.moveOn(); err == nil {
@@ -273,6 +291,9 @@ func (k socket) SubmitOrRestart() (bool, error) {
 	return s.submitFromAgent(func() (bool, error) {
 		if s.repairedByCommand || s.misfit != nil {
 			return false, s.rerun("a fresh branch would have only the repair command's work")
+		}
+		if s.branch.UsedOld() != nil { // a restart has no report, so it would do the same again
+			return false, s.rerun("a program used a file as it was before the branch moved")
 		}
 		s.repairs++
 		return true, s.restart()
@@ -323,7 +344,7 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 		if s.ctx.Err() != nil {
 			return true, conflict
 		}
-		if err = s.retry(conflict, true); err == nil {
+		if err = s.retryUnlessFree(conflict, true); err == nil {
 			s.finished = false
 			s.branch.Unseal(s.guard())
 			release()

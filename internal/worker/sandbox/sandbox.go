@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/worker/hold"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
@@ -189,9 +190,11 @@ func (s *sandbox) setUp() (err error) {
 	}
 	_, devices, err := s.control.Receive(s.setup.Devices())
 	if len(devices) > 0 {
+		programs := freeze.Under(s.initPID, s.tenant.Charge)
 		s.device, err = mount.Open(devices[0], mount.Options{
 			Name: confine.BranchName, Missing: confine.MissingName, Owner: confine.AgentID, Program: s.program, Words: s.words, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
-			Pause: freeze.Under(s.initPID, s.tenant.Charge).During, Refused: s.refused,
+			Pause: programs.During, Refused: s.refused,
+			Holds: func() (map[uint64]hold.Holds, bool) { return programs.Holds(confine.Workspace) },
 		})
 	}
 	if err != nil {

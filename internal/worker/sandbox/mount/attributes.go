@@ -73,10 +73,12 @@ func (m *Mount) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut
 // SetAttr changes a node's size, mode or modification time. The kernel has refused any change of owner.
 func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return m.dispatch(&in.InHeader, func(r request) error {
+		if err := m.refuseIfOld(r); err != nil {
+			return err
+		}
 		size, resized := in.GetSize()
 		if resized {
 			m.noteChange(r.node)
-			r.node.atOffset.Store(true)
 			file, err := m.content(r)
 			if err == nil {
 				err = file.Truncate(int64(size))

@@ -46,6 +46,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 		return nil
 	}
 	err := m.device.options.Pause(func() {
+		defer m.startHolders()()
 		m.writeBackAll()
 		for _, path := range m.unlinkChanged(m.keepIndexOpen(paths, apply), true) {
 			m.invalidate(path, true)

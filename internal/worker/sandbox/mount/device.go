@@ -15,6 +15,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/hold"
 )
 
 // backgroundRequests is how many reads ahead and mapped pages the kernel may queue.
@@ -36,6 +37,8 @@ type Options struct {
 	PathArgument func(thread uint32) string
 	// Pause calls a function while none of the sandbox's threads is running, or inside a system call.
 	Pause func(func()) error
+	// Holds returns the descriptors and mappings of the workspace's files during a pause, and whether there are no others.
+	Holds func() (byInode map[uint64]hold.Holds, all bool)
 	// Charge hears of the CPU that serving costs.
 	Charge func(time.Duration)
 	// Refused, if set, hears of each error that a program is given.

@@ -94,18 +94,13 @@ func (m *Mount) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fus
 			return fs.Mknod(path, in.Mode)
 		})
 	}
-	status := m.create(&in.InHeader, name, out, func(fs branch.FS, path string) (agent.Info, error) {
+	return m.create(&in.InHeader, name, out, func(fs branch.FS, path string) (agent.Info, error) {
 		info, err := fs.Create(path, in.Mode&permissionBits)
 		if errors.Is(err, syscall.EEXIST) { // a typed call has just made it. This has the kernel look again, and open it unless O_EXCL says not to
 			err = syscall.ESTALE
 		}
 		return info, err
 	})
-	if status.Ok() {
-		made, _, _ := m.nodes.resolve(out.NodeId)
-		made.atOffset.Store(true)
-	}
-	return status
 }
 
 // Mkdir makes a directory.
@@ -166,9 +161,11 @@ func (m *Mount) displace(r request, name string, change func(path string) error)
 	if err != nil {
 		return err
 	}
-	var handle *branch.Handle
+	var handle keptFile
 	if n := m.nodes.referenced(r.node, name); n != nil && n.kind == agent.ModeFile {
-		if handle, err = r.fs.Open(path); err != nil && !errors.Is(err, syscall.ENOENT) {
+		if opened, err := r.fs.Open(path); err == nil {
+			handle = opened
+		} else if !errors.Is(err, syscall.ENOENT) {
 			return err
 		}
 	}

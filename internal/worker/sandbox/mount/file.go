@@ -84,7 +84,6 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 	}
 	return uint32(len(data)), m.dispatch(&in.InHeader, func(r request) error {
 		m.noteChange(r.node)
-		r.node.atOffset.Store(mapped || in.Flags&syscall.O_APPEND == 0)
 		file, err := m.content(r)
 		if err != nil {
 			return err

@@ -161,11 +161,10 @@ func (m *Mount) unlinkChanged(changed []string, mayBeOpen bool) []string {
 		if len(staying) == len(paths) {
 			continue
 		}
-		// The kernel does not say by which name a descriptor was opened. Its writes must not go to scratch alone.
 		if mayBeOpen {
-			if landing := m.landingAmong(slices.Concat(staying, paths)); !slices.Contains(staying, landing) {
+			if heir := m.heirAmong(n, slices.Concat(staying, paths)); !slices.Contains(staying, heir) {
 				m.nodes.separate(n, staying...)
-				staying = []string{landing}
+				staying, changed = []string{heir}, append(changed, heir)
 			}
 		}
 		for _, path := range paths {
@@ -176,6 +175,16 @@ func (m *Mount) unlinkChanged(changed []string, mayBeOpen bool) []string {
 		}
 	}
 	return changed
+}
+
+// heirAmong returns the name with which a node stays. The kernel does not say by which one a descriptor was opened.
+// So it may be one that a move has replaced, and otherwise its writes must not go to scratch alone.
+func (m *Mount) heirAmong(n *node, paths []string) string {
+	if moved := slices.IndexFunc(paths, m.fs.Moved); moved >= 0 {
+		n.wasLinked = true
+		return paths[moved]
+	}
+	return m.landingAmong(paths)
 }
 
 // landingAmong returns the first of some paths that is not scratch, or else the first.

@@ -45,6 +45,8 @@ type Mount struct {
 	peekStuck   bool
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
+	// holders is set while a change has paused the sandbox.
+	holders  holders
 	handover handover
 	// These count requests.
 	reads, mappedWrites atomic.Int64

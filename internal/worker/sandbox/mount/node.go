@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
 // node is one inode. Its id, generation and kind never change; the tree's lock guards the rest.
@@ -20,6 +18,8 @@ type node struct {
 	name   string
 	// others are its further names, if it has hard links.
 	others []link
+	// wasLinked is set while a move that has taken its other names is in progress, and is that move's alone.
+	wasLinked bool
 	// toggled has the permission bits in which a directory differs from what the branch says of all.
 	toggled atomic.Uint32
 	// references counts the lookups that the kernel has not yet forgotten.
@@ -55,14 +55,17 @@ type node struct {
 	changed  atomic.Bool
 	hasPages bool
 
-	// atOffset says that the last to write the file did not append, so a descriptor may have a place in its bytes.
-	atOffset atomic.Bool
-
 	// fetching is held while a part of the file is fetched, so that the kernel's next read does not fetch it too.
 	fetching sync.Mutex
 
 	// handle keeps a removed file's content for as long as a process may have it open.
-	handle *branch.Handle
+	handle keptFile
+}
+
+// A keptFile has no path. It is a *branch.Handle, or a *branch.OldFile if a move replaced it.
+type keptFile interface {
+	content
+	Close()
 }
 
 // kernelID is the node's name in requests and notifications.

@@ -14,6 +14,12 @@ func (c *connection) tryDropEntry(dir *node, name string) error {
 	return c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: dir.kernelID(), NameLen: uint32(len(name))}, []byte(name+"\x00"))
 }
 
+// deleteEntry is dropEntry, and leaves the name's inode with no links.
+func (c *connection) deleteEntry(dir *node, name string, n *node) {
+	deleted := fuse.NotifyInvalDeleteOut{Parent: dir.kernelID(), Child: n.kernelID(), NameLen: uint32(len(name))}
+	_ = c.notify(fuse.NOTIFY_DELETE, deleted, []byte(name+"\x00"))
+}
+
 // dropContent does the same for a node's attributes and pages.
 func (c *connection) dropContent(n *node) { _ = c.tryDropContent(n) }
 
@@ -22,8 +28,10 @@ func (c *connection) tryDropContent(n *node) error {
 }
 
 // dropAttributes leaves the pages. It waits for no request, so it may be sent while one is being answered.
-func (c *connection) dropAttributes(n *node) {
-	_ = c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID(), Off: -1})
+func (c *connection) dropAttributes(n *node) { _ = c.tryDropAttributes(n) }
+
+func (c *connection) tryDropAttributes(n *node) error {
+	return c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID(), Off: -1})
 }
 
 // encodePush returns a notification that fills the kernel's cache of a file, and raises its size to cover that.

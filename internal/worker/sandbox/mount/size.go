@@ -23,27 +23,22 @@ import (
 
 const aliasName = "resized"
 
-// resize drops the content of a file that is in use, and tells the kernel its size. Programs must be paused.
+// resize drops the content of a file that is in use, and tells the kernel its size. If a move has replaced the file, its
+// node keeps the old one instead. Programs must be paused.
 func (m *Mount) resize(dir *node, name string, n *node, path string) {
-	atOffset := n.atOffset.Load()
-	moved := m.fs.NoteInUse(path, atOffset)
 	n.changed.Store(true)
 	m.kernel.dropContent(n)
-	if moved && atOffset {
-		m.nodes.remove(dir, name, nil) // or its writer would overwrite another run's bytes
+	info, err := m.fs.Restat(path)
+	if m.leaveOld(dir, name, n, path) {
 		return
 	}
-	info, err := m.fs.Restat(path)
 	if err != nil || info.Mode&agent.ModeType != n.kind {
 		m.nodes.remove(dir, name, nil) // or its descriptors would lead to the next file at that path
 		return
 	}
-	m.nodes.referenceAgain(n)
-	resized := alias{aliasName, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, info)}}
-	if err := m.device.listInTop([]alias{resized}); err != nil {
+	if err := m.withAlias(n, info, func() { m.kernel.dropEntry(top, aliasName) }); err != nil {
 		m.fs.Fail(fmt.Errorf("tell the kernel the size of %q: %w", path, err))
 	}
-	m.kernel.dropEntry(top, aliasName)
 }
 
 // An alias is a name for a file in the top folder.

@@ -34,8 +34,10 @@ wrong += os.sendfile(os.pipe()[1], fd, 0, 100) != 11`,
 fd = opened(100); typed('write', 'a', 'y'); os.pread(fd, 9, 0); typed('append', 'a', 'more')
 wrong += os.sendfile(os.pipe()[1], fd, 0, 100) != 7`,
 		"append and sendfile after a restart": `
-fd = opened(9000); typed('restart'); wrong += os.sendfile(os.pipe()[1], fd, 0, 100) != 6
-os.truncate(fd, 2); typed('restart'); os.write(fd, b'z'); wrong += os.pread(fd, 9, 0) != b'alpha\nz'`,
+fd = os.open('a', os.O_WRONLY | os.O_APPEND | os.O_TRUNC); os.write(fd, b'a' * 9000); typed('restart')
+with open('a') as file: wrong += os.sendfile(os.pipe()[1], file.fileno(), 0, 100) != 6
+os.truncate(fd, 2); typed('restart'); os.write(fd, b'z'); wrong += open('a').read() != 'alpha\nz'
+fd = opened(9000); typed('restart'); wrong += os.sendfile(os.pipe()[1], fd, 0, 9999) != 9000`,
 		"following a growing file": `
 fd = opened(6)
 writer = threading.Thread(target=lambda: [typed('append', 'a', 'more') for _ in range(800)]); writer.start()

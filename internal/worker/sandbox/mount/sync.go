@@ -24,7 +24,7 @@ const (
 //
 // Dropping the files' pages would do that too, but only a pause makes it safe: see Change.
 func (m *Mount) Sync(path string) {
-	if !m.nodes.holdsFile(path) {
+	if !m.nodes.holdsFile(path) && (path != "" || !m.nodes.hasOld.Load()) {
 		return
 	}
 	for range unpausedSyncs {

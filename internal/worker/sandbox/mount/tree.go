@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
 // tree maps inode numbers to paths. A name keeps its number until it is removed.
@@ -21,6 +20,8 @@ type tree struct {
 	lastID uint64
 	// hasLinks is set once any node has had several names, and hasModes once a directory has had a mode of its own.
 	hasLinks, hasModes atomic.Bool
+	// hasOld is set once a node has kept a file through a move.
+	hasOld atomic.Bool
 	// generation is that of every node but the root.
 	generation uint64
 	// earned counts the directories that may be fetched ahead at their first lookup.
@@ -133,13 +134,12 @@ func (t *tree) forget(id, references uint64) {
 	}
 	if n.references -= min(references, n.references); n.references == 0 {
 		delete(t.byID, id)
-		n.atOffset.Store(false)
 		n.closeHandle()
 	}
 }
 
 // remove takes a name away. Its node keeps handle, which may be nil, until the kernel forgets it.
-func (t *tree) remove(dir *node, name string, handle *branch.Handle) {
+func (t *tree) remove(dir *node, name string, handle keptFile) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	dir.noteAbsent(name)
@@ -188,7 +188,7 @@ func (t *tree) takeAbsent(dir *node) map[string]struct{} {
 	return absent
 }
 
-func (t *tree) handle(n *node) *branch.Handle {
+func (t *tree) handle(n *node) keptFile {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return n.handle

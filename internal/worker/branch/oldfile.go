@@ -1,0 +1,199 @@
+package branch
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/hold"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Old files
+//
+// Whoever holds a file that a move replaces keeps its bytes, and cannot change them: see package hold. Any use of
+// them makes the path owed again, and untold, so nothing commits on them before a program has heard of it.
+
+// oldFiles is a branch's part in that.
+type oldFiles struct {
+	// left has what has been taken from each path since the mirror last followed a change, and offered what it is following.
+	left, offered map[string]*OldFile
+	// untold has the debts for their uses. Those outlast the other debts, until a program is told.
+	untold []*debt
+	// kept counts those that programs hold.
+	kept atomic.Int64
+}
+
+// An OldFile is what a path held before a move.
+type OldFile struct {
+	handle Handle
+	info   agent.Info
+	// base is the committed file that it was, or was made from if it is changed.
+	base    *pb.Entry
+	changed bool
+	// cutOff says that its holders must lose it, though the path may have the same bytes yet.
+	cutOff bool
+	// Only the first read and the first write are told of. The kernel hides later reads, and a program that went on
+	// writing would keep the branch from ever committing.
+	wasRead, wasWritten bool
+}
+
+// leave keeps the file at an entry for the programs that may hold it, until the mirror has followed the move.
+func (o *oldFiles) leave(b *Branch, e *entry, snapshot Snapshot) {
+	if b.mirror.Load() == nil || !e.isFile() || o.left[e.path] != nil {
+		return
+	}
+	if o.left == nil {
+		o.left = map[string]*OldFile{}
+	}
+	f := e.file
+	if f == nil {
+		f = &file{mode: e.base.Mode, origin: origin{snapshot, e.path, e.base}}
+	}
+	if !e.changed {
+		f.writtenNs = e.shownNs
+	}
+	f.handles++
+	o.left[e.path] = &OldFile{handle: Handle{b, f, e.path}, info: b.fileInfo(f), base: e.base, changed: e.changed}
+}
+
+// changeTo says what a path's holders would find there, if it went from one committed file to another.
+func changeTo(now, base *pb.Entry, changed bool, rule merge.Rule) hold.Change {
+	switch {
+	case now.GetKind() != pb.Entry_FILE:
+		return hold.Removed
+	case rule.Kind != merge.Append || base.GetKind() != pb.Entry_FILE || now.BaseVersion != base.BaseVersion || now.Mode != base.Mode:
+		return hold.Replaced
+	case changed:
+		return hold.Interleaved
+	}
+	return hold.Grown
+}
+
+// Moved reports whether the change in progress is a move that has taken a file from a path.
+func (f FS) Moved(path string) bool {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	return f.Branch.old.offered[path] != nil
+}
+
+// TakeOld returns the file that the move in progress took from a path, which must have been looked up since. Close it.
+// It is nil if the path has that file yet, or is a log.
+func (f FS) TakeOld(path string, useOf func() hold.Use) *OldFile {
+	if !f.Moved(path) {
+		return nil
+	}
+	b, use := f.Branch, useOf()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old, e := b.old.offered[path], b.paths[path]
+	if e != nil && e.isFile() && !old.cutOff {
+		same := !old.changed && !e.changed && e.base.Version == old.base.Version && use&hold.Unknown == 0
+		change := changeTo(e.base, old.base, old.changed || e.changed, b.guess(path).Rule)
+		if same || use.IsLog(min(change, hold.Replaced)) { // the file there may be the branch's own
+			return nil
+		}
+	}
+	delete(b.old.offered, path)
+	b.old.kept.Add(1)
+	return old
+}
+
+// Info describes the file when no program has asked.
+func (o *OldFile) Info() agent.Info { return o.info }
+
+// Stat describes the file. That counts as a read, since a read at the end of a file asks for nothing else.
+func (o *OldFile) Stat() (agent.Info, error) {
+	return call(o.handle.branch, nil, "stat", o.handle.path, func() (agent.Info, error) {
+		o.noteRead()
+		return o.info, nil
+	})
+}
+
+// ReadAt reads part of the old bytes.
+func (o *OldFile) ReadAt(p []byte, offset int64) (int, error) {
+	b := o.handle.branch
+	return query(b, nil, "read", o.handle.path, func() (int, error) {
+		o.noteRead()
+		return b.readAt(o.handle.file, p, offset)
+	})
+}
+
+func (o *OldFile) noteRead() { o.owe(&o.wasRead, "has read its old bytes") }
+
+// WriteAt fails.
+func (o *OldFile) WriteAt([]byte, int64) error { return o.Refuse() }
+
+// Truncate fails.
+func (o *OldFile) Truncate(int64) error { return o.Refuse() }
+
+// Refuse returns the error for any change to the file.
+func (o *OldFile) Refuse() error {
+	return o.handle.branch.do(nil, "write", o.handle.path, func() error {
+		o.owe(&o.wasWritten, "has tried to write to it, which fails until it opens the file again")
+		return syscall.ESTALE
+	})
+}
+
+// Close gives the file's space back.
+func (o *OldFile) Close() {
+	o.handle.branch.old.kept.Add(-1)
+	o.handle.Close()
+}
+
+// owe makes the path stale again, until a program has been told why.
+func (o *OldFile) owe(once *bool, what string) {
+	if *once {
+		return
+	}
+	*once = true
+	b, path := o.handle.branch, o.handle.path
+	at := slices.IndexFunc(b.old.untold, func(d *debt) bool { return d.Path == NameOfPath(path) })
+	if at < 0 {
+		at, b.old.untold = len(b.old.untold), append(b.old.untold, &debt{Stale: agent.Stale{Path: NameOfPath(path)}, ofOld: true})
+		b.oweUntold(b.old.untold[at])
+	}
+	d := b.old.untold[at]
+	if e := b.paths[path]; e != nil {
+		d.Version = e.base.GetVersion()
+	}
+	d.Diff += fmt.Sprintf("# a program that opened %s before it changed %s\n", agent.QuoteName(path), what)
+}
+
+// oweAgain follows each change that may have forgotten the branch's debts.
+func (o *oldFiles) oweAgain(all *debts) {
+	for _, d := range o.untold {
+		if !slices.Contains(all.forgotten, d) {
+			all.oweUntold(d)
+		}
+	}
+}
+
+// sync brings in what programs have written to their mappings of old files.
+func (o *oldFiles) sync(b *Branch) {
+	if o.kept.Load() > 0 {
+		b.sync("")
+	}
+}
+
+// stale names the old files that programs have used untold.
+func (o *oldFiles) stale() (used []*pb.Stale) {
+	for _, d := range o.untold {
+		used = append(used, &pb.Stale{Key: keys.File(pathOf(d.Path)), Version: d.Version})
+	}
+	return used
+}
+
+// UsedOld returns a conflict if a program has used an old file, and nobody has been told. A sealed branch allows no use.
+func (b *Branch) UsedOld() *Conflict {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.old.untold) == 0 {
+		return nil
+	}
+	return &Conflict{b.old.stale()}
+}

@@ -1,0 +1,131 @@
+package freeze
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/internal/worker/hold"
+)
+
+// Holds returns the descriptors and mappings of the files under a folder, by inode number. It is for use during a
+// pause, and makes no request of their file system. Unless all is set, there may be more.
+func (n *Namespace) Holds(folder string) (byInode map[uint64]hold.Holds, all bool) {
+	defer n.chargeThread()()
+	s := holdScan{prefix: folder + "/", byInode: map[uint64]hold.Holds{}}
+	proc := fmt.Sprintf("/proc/%d/root/proc", n.init)
+	for _, pid := range s.numbers(proc) {
+		if pid != 1 {
+			s.process(fmt.Sprintf("%s/%d/task", proc, pid), pid)
+		}
+	}
+	return s.byInode, !s.missed
+}
+
+// chargeThread charges what the caller does until the result is called.
+func (n *Namespace) chargeThread() (end func()) {
+	runtime.LockOSThread()
+	start := threadTime()
+	return func() {
+		n.charge(threadTime() - start)
+		runtime.UnlockOSThread()
+	}
+}
+
+type holdScan struct {
+	prefix  string
+	byInode map[uint64]hold.Holds
+	missed  bool
+}
+
+func (s *holdScan) note(err error) { s.missed = s.missed || unlessGone(err) != nil }
+
+func (s *holdScan) numbers(folder string) []int {
+	numbers, err := numbersIn(folder)
+	s.note(err)
+	return numbers
+}
+
+func (s *holdScan) read(file string) string {
+	content, err := os.ReadFile(file)
+	s.note(err)
+	return string(content)
+}
+
+// process looks at the first thread that has not ended. The main one may have, and then shows nothing.
+func (s *holdScan) process(tasks string, pid int) {
+	for _, tid := range s.numbers(tasks) {
+		thread := fmt.Sprint(tasks, "/", tid)
+		if mappings := s.read(thread + "/maps"); mappings != "" {
+			s.mappings(mappings, pid)
+			s.descriptors(thread, pid)
+			return
+		}
+	}
+}
+
+func (s *holdScan) mappings(lines string, pid int) {
+	for line := range strings.Lines(lines) {
+		if !strings.Contains(line, " "+s.prefix) {
+			continue
+		}
+		fields, use := strings.Fields(line), hold.Maps // range, permissions, offset, device, inode, path
+		if fields[1][1] == 'w' && fields[1][3] == 's' {
+			use |= hold.Reads | hold.Writes
+		}
+		if strings.HasPrefix(fields[5], s.prefix) {
+			s.add(fields[4], pid, use)
+		}
+	}
+}
+
+func (s *holdScan) descriptors(thread string, pid int) {
+	for _, fd := range s.numbers(thread + "/fd") {
+		target, err := os.Readlink(fmt.Sprint(thread, "/fd/", fd))
+		if s.note(err); !strings.HasPrefix(target, s.prefix) && !strings.HasPrefix(target, "socket:") {
+			continue
+		}
+		info := s.read(fmt.Sprint(thread, "/fdinfo/", fd))
+		if strings.HasPrefix(target, s.prefix) {
+			s.add(field(info, "ino"), pid, useOf(info))
+		} else if queued := field(info, "scm_fds"); queued != "" && queued != "0" { // descriptors that nobody has received
+			s.missed = true
+		}
+	}
+}
+
+func (s *holdScan) add(inode string, pid int, use hold.Use) {
+	number, err := strconv.ParseUint(inode, 10, 64)
+	s.note(err)
+	s.byInode[number] = append(s.byInode[number], hold.Hold{Process: pid, Use: use})
+}
+
+// field returns a value of a descriptor's fdinfo, or "".
+func field(info, name string) string {
+	_, rest, _ := strings.Cut(info, "\n"+name+":")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strings.TrimSpace(value)
+}
+
+func useOf(info string) (use hold.Use) {
+	flags, _ := strconv.ParseUint(field(info, "flags"), 8, 64)
+	reads, writes := hold.Reads, hold.Writes
+	if flags&syscall.O_APPEND != 0 {
+		reads, writes = hold.ReadsBack, hold.Appends
+	}
+	switch flags & syscall.O_ACCMODE {
+	case syscall.O_RDONLY:
+		use = hold.Reads
+	case syscall.O_WRONLY:
+		use = writes
+	default:
+		use = reads | writes
+	}
+	if field(info, "lock") != "" {
+		use |= hold.Locks
+	}
+	return use
+}
