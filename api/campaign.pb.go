@@ -337,7 +337,9 @@ func (x *ListCampaignsRequest) GetTenant() string {
 type CampaignList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first, without their progress.
-	Campaigns     []*Campaign `protobuf:"bytes,1,rep,name=campaigns,proto3" json:"campaigns,omitempty"`
+	Campaigns []*Campaign `protobuf:"bytes,1,rep,name=campaigns,proto3" json:"campaigns,omitempty"`
+	// How many older ones did not fit in the list.
+	Omitted       uint32 `protobuf:"varint,240,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *CampaignList) GetCampaigns() []*Campaign {
 		return x.Campaigns
 	}
 	return nil
+}
+
+func (x *CampaignList) GetOmitted() uint32 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
 }
 
 type ControlCampaignRequest struct {
@@ -780,9 +789,10 @@ const file_branchyard_v1_campaign_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\".\n" +
 	"\x14ListCampaignsRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"E\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"`\n" +
 	"\fCampaignList\x125\n" +
-	"\tcampaigns\x18\x01 \x03(\v2\x17.branchyard.v1.CampaignR\tcampaigns\"\xcb\x02\n" +
+	"\tcampaigns\x18\x01 \x03(\v2\x17.branchyard.v1.CampaignR\tcampaigns\x12\x19\n" +
+	"\aomitted\x18\xf0\x01 \x01(\rR\aomitted\"\xcb\x02\n" +
 	"\x16ControlCampaignRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12D\n" +

@@ -108,6 +108,7 @@ func (m *CampaignList) CloneVT() *CampaignList {
 		return (*CampaignList)(nil)
 	}
 	r := new(CampaignList)
+	r.Omitted = m.Omitted
 	if rhs := m.Campaigns; rhs != nil {
 		tmpContainer := make([]*Campaign, len(rhs))
 		for k, v := range rhs {
@@ -356,6 +357,9 @@ func (this *CampaignList) EqualVT(that *CampaignList) bool {
 				return false
 			}
 		}
+	}
+	if this.Omitted != that.Omitted {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -796,6 +800,13 @@ func (m *CampaignList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Omitted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Omitted))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Campaigns) > 0 {
 		for iNdEx := len(m.Campaigns) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Campaigns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1218,6 +1229,9 @@ func (m *CampaignList) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Omitted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Omitted))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1962,6 +1976,25 @@ func (m *CampaignList) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Omitted", wireType)
+			}
+			m.Omitted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Omitted |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3479,6 +3512,25 @@ func (m *CampaignList) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Omitted", wireType)
+			}
+			m.Omitted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Omitted |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,7 +91,7 @@ func (Effect_Kind) EnumDescriptor() ([]byte, []int) {
 // RunSpec asks for one agent run.
 type RunSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique in the cluster. Asking again with the same id starts nothing.
+	// Unique in the cluster. Asking again with the same id starts nothing, and is an error for another kind of request.
 	Id     string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// What the run does. Exactly one of these is set.
@@ -625,7 +625,11 @@ type Receipt struct {
 	// The snapshot that the last branch started from. Its reads were validated with the run's own.
 	FromSnapshot string `protobuf:"bytes,130,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
 	// How many workers the run lost. lost_worker names the last that it was started again after.
-	LostWorkers   uint32 `protobuf:"varint,131,opt,name=lost_workers,json=lostWorkers,proto3" json:"lost_workers,omitempty"`
+	LostWorkers uint32 `protobuf:"varint,131,opt,name=lost_workers,json=lostWorkers,proto3" json:"lost_workers,omitempty"`
+	// Of a run that did not commit: whether it was asked for as a dry run. Release 0.5 and earlier did not record it.
+	DryRun *bool `protobuf:"varint,240,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
+	// A secret in its output was replaced by "***", so that is not all as the program wrote it.
+	OutputMasked  bool `protobuf:"varint,241,opt,name=output_masked,json=outputMasked,proto3" json:"output_masked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +930,20 @@ func (x *Receipt) GetLostWorkers() uint32 {
 	return 0
 }
 
+func (x *Receipt) GetDryRun() bool {
+	if x != nil && x.DryRun != nil {
+		return *x.DryRun
+	}
+	return false
+}
+
+func (x *Receipt) GetOutputMasked() bool {
+	if x != nil {
+		return x.OutputMasked
+	}
+	return false
+}
+
 // Conflict names what an attempt lost, and to whom.
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1032,7 +1050,9 @@ type LiveRun struct {
 	// See Receipt.
 	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	// See Receipt.
-	LostWorkers   uint32 `protobuf:"varint,131,opt,name=lost_workers,json=lostWorkers,proto3" json:"lost_workers,omitempty"`
+	LostWorkers uint32 `protobuf:"varint,131,opt,name=lost_workers,json=lostWorkers,proto3" json:"lost_workers,omitempty"`
+	// See Receipt.
+	DryRun        *bool `protobuf:"varint,240,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1162,13 @@ func (x *LiveRun) GetLostWorkers() uint32 {
 		return x.LostWorkers
 	}
 	return 0
+}
+
+func (x *LiveRun) GetDryRun() bool {
+	if x != nil && x.DryRun != nil {
+		return *x.DryRun
+	}
+	return false
 }
 
 // Reservation describes a run that holds keys or waits for them.
@@ -1331,7 +1358,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x84\t\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xd5\t\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1373,14 +1400,18 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x06author\x18n \x01(\tR\x06author\x12 \n" +
 	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12$\n" +
 	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\x12\"\n" +
-	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\"\x9b\x01\n" +
+	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\x12\x1d\n" +
+	"\adry_run\x18\xf0\x01 \x01(\bH\x00R\x06dryRun\x88\x01\x01\x12$\n" +
+	"\routput_masked\x18\xf1\x01 \x01(\bR\foutputMaskedB\n" +
+	"\n" +
+	"\b_dry_run\"\x9b\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x10\n" +
 	"\x03use\x18\x05 \x01(\tR\x03use\x12#\n" +
-	"\rchange_digest\x18\x06 \x01(\aR\fchangeDigest\"\xd7\x02\n" +
+	"\rchange_digest\x18\x06 \x01(\aR\fchangeDigest\"\x82\x03\n" +
 	"\aLiveRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1393,7 +1424,10 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12\"\n" +
-	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\"\xb2\x02\n" +
+	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\x12\x1d\n" +
+	"\adry_run\x18\xf0\x01 \x01(\bH\x00R\x06dryRun\x88\x01\x01B\n" +
+	"\n" +
+	"\b_dry_run\"\xb2\x02\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -1455,6 +1489,8 @@ func file_branchyard_v1_run_proto_init() {
 		return
 	}
 	file_branchyard_v1_run_proto_msgTypes[0].OneofWrappers = []any{}
+	file_branchyard_v1_run_proto_msgTypes[4].OneofWrappers = []any{}
+	file_branchyard_v1_run_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -79,7 +79,7 @@ func (x FileChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileChange_Kind.Descriptor instead.
 func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Empty struct {
@@ -881,6 +881,10 @@ type RunList struct {
 	ReachedUnixNs int64 `protobuf:"varint,5,opt,name=reached_unix_ns,json=reachedUnixNs,proto3" json:"reached_unix_ns,omitempty"`
 	// Set if queued runs within the limit may be missing: a node did not answer, or a tenant has 1,000 or more in its queue.
 	QueuedOmitted bool `protobuf:"varint,6,opt,name=queued_omitted,json=queuedOmitted,proto3" json:"queued_omitted,omitempty"`
+	// Set if there are more live or queued runs than the limit.
+	MoreLive bool `protobuf:"varint,240,opt,name=more_live,json=moreLive,proto3" json:"more_live,omitempty"`
+	// Set in place of next if `retain` has freed the receipts of runs that ended before this version.
+	KeptFrom      uint64 `protobuf:"varint,241,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +959,20 @@ func (x *RunList) GetQueuedOmitted() bool {
 		return x.QueuedOmitted
 	}
 	return false
+}
+
+func (x *RunList) GetMoreLive() bool {
+	if x != nil {
+		return x.MoreLive
+	}
+	return false
+}
+
+func (x *RunList) GetKeptFrom() uint64 {
+	if x != nil {
+		return x.KeptFrom
+	}
+	return 0
 }
 
 type LogsRequest struct {
@@ -1146,7 +1164,12 @@ type ExecRequest struct {
 	// Input follows through ExecInput. Without it, standard input is /dev/null.
 	HasInput bool `protobuf:"varint,4,opt,name=has_input,json=hasInput,proto3" json:"has_input,omitempty"`
 	// How many bytes of output the caller has had, of both streams together. The branch forgets those.
-	Received      uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	// Either takes the place of command, and names a file of the workspace. Its exact bytes are the standard output,
+	// or else the input, which is written only once it has ended. The exit code is 0, or 2 if there is no such file,
+	// 3 if the tenant may not use it, and 1 for any other failure. Standard error then says why.
+	ReadFile      string `protobuf:"bytes,240,opt,name=read_file,json=readFile,proto3" json:"read_file,omitempty"`
+	WriteFile     string `protobuf:"bytes,241,opt,name=write_file,json=writeFile,proto3" json:"write_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1237,20 @@ func (x *ExecRequest) GetReceived() uint64 {
 		return x.Received
 	}
 	return 0
+}
+
+func (x *ExecRequest) GetReadFile() string {
+	if x != nil {
+		return x.ReadFile
+	}
+	return ""
+}
+
+func (x *ExecRequest) GetWriteFile() string {
+	if x != nil {
+		return x.WriteFile
+	}
+	return ""
 }
 
 type ExecInputRequest struct {
@@ -1445,7 +1482,9 @@ type BranchReply struct {
 	// Exec: the branch has moved to another worker since the last command began. This says what was lost.
 	Moved string `protobuf:"bytes,130,opt,name=moved,proto3" json:"moved,omitempty"`
 	// Extend: the time limit of one attempt, as it is now.
-	TimeoutMs     uint32 `protobuf:"varint,131,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,131,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Exec: a secret in the command's output so far was replaced by "***".
+	Masked        bool `protobuf:"varint,240,opt,name=masked,proto3" json:"masked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1573,13 @@ func (x *BranchReply) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *BranchReply) GetMasked() bool {
+	if x != nil {
+		return x.Masked
+	}
+	return false
 }
 
 // ExtendRequest asks for more time.
@@ -1797,8 +1843,10 @@ func (x *Refreshed) GetSummary() string {
 }
 
 type ReservationList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reservations  []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reservations []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// Set if the list is as long as it may be, so there may be more.
+	More          bool `protobuf:"varint,240,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1838,6 +1886,13 @@ func (x *ReservationList) GetReservations() []*Reservation {
 		return x.Reservations
 	}
 	return nil
+}
+
+func (x *ReservationList) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type Head struct {
@@ -1893,6 +1948,70 @@ func (x *Head) GetPosition() uint64 {
 	return 0
 }
 
+// History names the line of commits that versions count. A restore begins another. Keep its id with any version that
+// you save, and send it in the header "Branchyard-History": the call then fails with FAILED_PRECONDITION in another.
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The head.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// It began with a restore.
+	Restored      bool `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *History) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *History) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *History) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 type PathRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The root is "".
@@ -1906,7 +2025,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2037,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2050,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1977,7 +2096,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2108,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2121,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Entry) GetPath() string {
@@ -2074,7 +2193,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2205,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2218,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2134,7 +2253,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2265,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2278,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *File) GetEntry() *Entry {
@@ -2191,7 +2310,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2322,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2335,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportRequest) GetPath() string {
@@ -2258,7 +2377,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2389,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2402,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FileBatch) GetVersion() uint64 {
@@ -2314,7 +2433,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2445,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2458,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ImportRequest) GetHeader() *ImportHeader {
@@ -2404,7 +2523,7 @@ type ImportHeader struct {
 
 func (x *ImportHeader) Reset() {
 	*x = ImportHeader{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2535,7 @@ func (x *ImportHeader) String() string {
 func (*ImportHeader) ProtoMessage() {}
 
 func (x *ImportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2548,7 @@ func (x *ImportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHeader.ProtoReflect.Descriptor instead.
 func (*ImportHeader) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportHeader) GetId() string {
@@ -2542,7 +2661,7 @@ type ImportReservation struct {
 
 func (x *ImportReservation) Reset() {
 	*x = ImportReservation{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2673,7 @@ func (x *ImportReservation) String() string {
 func (*ImportReservation) ProtoMessage() {}
 
 func (x *ImportReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2686,7 @@ func (x *ImportReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReservation.ProtoReflect.Descriptor instead.
 func (*ImportReservation) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ImportReservation) GetPaths() []string {
@@ -2609,7 +2728,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2740,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2753,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ImportFile) GetPath() string {
@@ -2715,7 +2834,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2846,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2859,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ImportResult) GetReceipt() *Receipt {
@@ -2799,14 +2918,16 @@ type Commit struct {
 	ChangesOmitted bool   `protobuf:"varint,7,opt,name=changes_omitted,json=changesOmitted,proto3" json:"changes_omitted,omitempty"`
 	Hash           []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
 	// As in the receipt.
-	Author        string `protobuf:"bytes,110,opt,name=author,proto3" json:"author,omitempty"`
+	Author string `protobuf:"bytes,110,opt,name=author,proto3" json:"author,omitempty"`
+	// From Log and Watch: the id of the History.
+	History       string `protobuf:"bytes,240,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2939,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2952,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -2897,6 +3018,13 @@ func (x *Commit) GetAuthor() string {
 	return ""
 }
 
+func (x *Commit) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "add", "modify", "merge", "delete", "context_put", "context_delete", "counter_add", "send", "receive" or "policy".
@@ -2914,7 +3042,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3054,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3067,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Change) GetKind() string {
@@ -3008,7 +3136,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3148,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3161,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -3097,14 +3225,18 @@ type CommitList struct {
 	// Newest first from Log, oldest first from Watch.
 	Commits []*Commit `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
 	// Where to continue: Watch's "after", or Log's "at", which is zero at the end.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The id of the History.
+	History string `protobuf:"bytes,240,opt,name=history,proto3" json:"history,omitempty"`
+	// Set at the end of a log that stops here only because `retain` has freed the commits before this version.
+	KeptFrom      uint64 `protobuf:"varint,241,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitList) Reset() {
 	*x = CommitList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3248,7 @@ func (x *CommitList) String() string {
 func (*CommitList) ProtoMessage() {}
 
 func (x *CommitList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3261,7 @@ func (x *CommitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitList.ProtoReflect.Descriptor instead.
 func (*CommitList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitList) GetCommits() []*Commit {
@@ -3146,9 +3278,23 @@ func (x *CommitList) GetNext() uint64 {
 	return 0
 }
 
+func (x *CommitList) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *CommitList) GetKeptFrom() uint64 {
+	if x != nil {
+		return x.KeptFrom
+	}
+	return 0
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset means the head.
+	// Unset means the head. In a history that began with a restore, any but 0 needs the header "Branchyard-History".
 	After         *uint64 `protobuf:"varint,1,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	Path          string  `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3157,7 +3303,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3315,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3328,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -3216,7 +3362,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3374,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3387,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DiffRequest) GetId() string {
@@ -3299,7 +3445,7 @@ type FileDiff struct {
 
 func (x *FileDiff) Reset() {
 	*x = FileDiff{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3457,7 @@ func (x *FileDiff) String() string {
 func (*FileDiff) ProtoMessage() {}
 
 func (x *FileDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3470,7 @@ func (x *FileDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDiff.ProtoReflect.Descriptor instead.
 func (*FileDiff) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FileDiff) GetPath() string {
@@ -3392,7 +3538,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3550,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3563,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplayRequest) GetAfter() uint64 {
@@ -3458,7 +3604,7 @@ type ReplayBatch struct {
 
 func (x *ReplayBatch) Reset() {
 	*x = ReplayBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3616,7 @@ func (x *ReplayBatch) String() string {
 func (*ReplayBatch) ProtoMessage() {}
 
 func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3629,7 @@ func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
 func (*ReplayBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReplayBatch) GetChanges() []*FileChange {
@@ -3511,7 +3657,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3669,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3682,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FileChange) GetVersion() uint64 {
@@ -3608,7 +3754,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3766,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3779,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -3668,7 +3814,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3826,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3839,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Counter) GetKey() string {
@@ -3721,7 +3867,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3879,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3892,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -3782,7 +3928,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3940,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3953,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -3842,7 +3988,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4000,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4013,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -3903,7 +4049,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4061,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4074,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -3964,7 +4110,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4122,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4135,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -4025,7 +4171,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4183,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4196,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Policy) GetText() string {
@@ -4078,7 +4224,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4236,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4249,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -4129,7 +4275,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4287,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4300,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -4179,7 +4325,7 @@ type AddImageRequest struct {
 
 func (x *AddImageRequest) Reset() {
 	*x = AddImageRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4337,7 @@ func (x *AddImageRequest) String() string {
 func (*AddImageRequest) ProtoMessage() {}
 
 func (x *AddImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4350,7 @@ func (x *AddImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddImageRequest.ProtoReflect.Descriptor instead.
 func (*AddImageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AddImageRequest) GetName() string {
@@ -4245,7 +4391,7 @@ type ImageRequest struct {
 
 func (x *ImageRequest) Reset() {
 	*x = ImageRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4403,7 @@ func (x *ImageRequest) String() string {
 func (*ImageRequest) ProtoMessage() {}
 
 func (x *ImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4416,7 @@ func (x *ImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRequest.ProtoReflect.Descriptor instead.
 func (*ImageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ImageRequest) GetName() string {
@@ -4299,7 +4445,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4457,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4470,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -4360,7 +4506,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4518,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4531,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -4418,7 +4564,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4576,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4589,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Token) GetToken() string {
@@ -4469,7 +4615,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4627,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4640,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -4544,7 +4690,7 @@ type ChangeTrustRequest struct {
 
 func (x *ChangeTrustRequest) Reset() {
 	*x = ChangeTrustRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4702,7 @@ func (x *ChangeTrustRequest) String() string {
 func (*ChangeTrustRequest) ProtoMessage() {}
 
 func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4715,7 @@ func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTrustRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTrustRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ChangeTrustRequest) GetChange() *TrustChange {
@@ -4602,7 +4748,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4760,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4773,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -4693,7 +4839,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4705,7 +4851,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4864,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4801,7 +4947,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4813,7 +4959,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4826,7 +4972,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4860,7 +5006,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +5018,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +5031,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4943,7 +5089,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4955,7 +5101,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4968,7 +5114,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -5058,7 +5204,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5070,7 +5216,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5083,7 +5229,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Activity) GetSpanMs() uint32 {
@@ -5131,7 +5277,7 @@ type ActivityStep struct {
 
 func (x *ActivityStep) Reset() {
 	*x = ActivityStep{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5143,7 +5289,7 @@ func (x *ActivityStep) String() string {
 func (*ActivityStep) ProtoMessage() {}
 
 func (x *ActivityStep) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5156,7 +5302,7 @@ func (x *ActivityStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
 func (*ActivityStep) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{71}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ActivityStep) GetSpanMs() uint32 {
@@ -5189,7 +5335,7 @@ type TenantActivity struct {
 
 func (x *TenantActivity) Reset() {
 	*x = TenantActivity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[72]
+	mi := &file_branchyard_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5347,7 @@ func (x *TenantActivity) String() string {
 func (*TenantActivity) ProtoMessage() {}
 
 func (x *TenantActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[72]
+	mi := &file_branchyard_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5360,7 @@ func (x *TenantActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
 func (*TenantActivity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{72}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *TenantActivity) GetName() string {
@@ -5276,7 +5422,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[73]
+	mi := &file_branchyard_v1_service_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5288,7 +5434,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[73]
+	mi := &file_branchyard_v1_service_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5301,7 +5447,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{73}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -5358,7 +5504,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[74]
+	mi := &file_branchyard_v1_service_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5516,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[74]
+	mi := &file_branchyard_v1_service_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5529,7 @@ func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
 func (*FileChange_Splice) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *FileChange_Splice) GetOffset() uint64 {
@@ -5470,14 +5616,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\alost_on\x18\x05 \x01(\tR\x06lostOn\x12\"\n" +
 	"\rsince_unix_ns\x18\x06 \x01(\x03R\vsinceUnixNs\x12\x14\n" +
 	"\x05after\x18\a \x01(\tR\x05after\x12!\n" +
-	"\fstarted_only\x18\b \x01(\bR\vstartedOnly\"\xf6\x01\n" +
+	"\fstarted_only\x18\b \x01(\bR\vstartedOnly\"\xb2\x02\n" +
 	"\aRunList\x12*\n" +
 	"\x04live\x18\x01 \x03(\v2\x16.branchyard.v1.LiveRunR\x04live\x12,\n" +
 	"\x05ended\x18\x02 \x03(\v2\x16.branchyard.v1.ReceiptR\x05ended\x12.\n" +
 	"\x06queued\x18\x03 \x03(\v2\x16.branchyard.v1.LiveRunR\x06queued\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
 	"\x0freached_unix_ns\x18\x05 \x01(\x03R\rreachedUnixNs\x12%\n" +
-	"\x0equeued_omitted\x18\x06 \x01(\bR\rqueuedOmitted\"T\n" +
+	"\x0equeued_omitted\x18\x06 \x01(\bR\rqueuedOmitted\x12\x1c\n" +
+	"\tmore_live\x18\xf0\x01 \x01(\bR\bmoreLive\x12\x1c\n" +
+	"\tkept_from\x18\xf1\x01 \x01(\x04R\bkeptFrom\"T\n" +
 	"\vLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x1d\n" +
@@ -5489,13 +5637,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\vKillRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12*\n" +
-	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x84\x01\n" +
+	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\xc2\x01\n" +
 	"\vExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x18\n" +
 	"\acommand\x18\x03 \x03(\tR\acommand\x12\x1b\n" +
 	"\thas_input\x18\x04 \x01(\bR\bhasInput\x12\x1a\n" +
-	"\breceived\x18\x05 \x01(\x04R\breceived\"\x8a\x01\n" +
+	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1c\n" +
+	"\tread_file\x18\xf0\x01 \x01(\tR\breadFile\x12\x1e\n" +
+	"\n" +
+	"write_file\x18\xf1\x01 \x01(\tR\twriteFile\"\x8a\x01\n" +
 	"\x10ExecInputRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x16\n" +
@@ -5510,7 +5661,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\bconfirms\x18\x04 \x01(\bR\bconfirms\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\bR\x05heard\"\x1e\n" +
 	"\fCloseRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xd9\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xf2\x02\n" +
 	"\vBranchReply\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
 	"\x06output\x18\x02 \x03(\v2\x1a.branchyard.v1.OutputFrameR\x06output\x12 \n" +
@@ -5521,7 +5672,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\bconflict\x18\x06 \x01(\v2\x1d.branchyard.v1.BranchConflictR\bconflict\x12\x15\n" +
 	"\x05moved\x18\x82\x01 \x01(\tR\x05moved\x12\x1e\n" +
 	"\n" +
-	"timeout_ms\x18\x83\x01 \x01(\rR\ttimeoutMsB\f\n" +
+	"timeout_ms\x18\x83\x01 \x01(\rR\ttimeoutMs\x12\x17\n" +
+	"\x06masked\x18\xf0\x01 \x01(\bR\x06maskedB\f\n" +
 	"\n" +
 	"_exit_code\"L\n" +
 	"\rExtendRequest\x12\x0e\n" +
@@ -5540,12 +5692,17 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\bown_diff\x18\x06 \x01(\tR\aownDiff\"U\n" +
 	"\tRefreshed\x12.\n" +
 	"\x05stale\x18\x01 \x03(\v2\x18.branchyard.v1.StalePathR\x05stale\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\tR\asummary\"Q\n" +
+	"\asummary\x18\x02 \x01(\tR\asummary\"f\n" +
 	"\x0fReservationList\x12>\n" +
-	"\freservations\x18\x01 \x03(\v2\x1a.branchyard.v1.ReservationR\freservations\"<\n" +
+	"\freservations\x18\x01 \x03(\v2\x1a.branchyard.v1.ReservationR\freservations\x12\x13\n" +
+	"\x04more\x18\xf0\x01 \x01(\bR\x04more\"<\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"S\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"O\n" +
+	"\aHistory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
+	"\brestored\x18\x03 \x01(\bR\brestored\"S\n" +
 	"\vPathRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x13\n" +
 	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
@@ -5621,7 +5778,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12\x1c\n" +
 	"\tunchanged\x18\x04 \x01(\x04R\tunchanged\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06ticket\x18\x1e \x01(\x06R\x06ticket\"\x85\x02\n" +
+	"\x06ticket\x18\x1e \x01(\x06R\x06ticket\"\xa0\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -5631,7 +5788,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x03(\v2\x15.branchyard.v1.ChangeR\achanges\x12'\n" +
 	"\x0fchanges_omitted\x18\a \x01(\bR\x0echangesOmitted\x12\x12\n" +
 	"\x04hash\x18\b \x01(\fR\x04hash\x12\x16\n" +
-	"\x06author\x18n \x01(\tR\x06author\"\x8f\x01\n" +
+	"\x06author\x18n \x01(\tR\x06author\x12\x19\n" +
+	"\ahistory\x18\xf0\x01 \x01(\tR\ahistory\"\x8f\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -5652,11 +5810,13 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06values\x18\b \x01(\bR\x06valuesB\x05\n" +
 	"\x03_atB\x10\n" +
 	"\x0e_since_unix_nsB\x11\n" +
-	"\x0f_before_unix_ns\"Q\n" +
+	"\x0f_before_unix_ns\"\x8a\x01\n" +
 	"\n" +
 	"CommitList\x12/\n" +
 	"\acommits\x18\x01 \x03(\v2\x15.branchyard.v1.CommitR\acommits\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"G\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x19\n" +
+	"\ahistory\x18\xf0\x01 \x01(\tR\ahistory\x12\x1c\n" +
+	"\tkept_from\x18\xf1\x01 \x01(\x04R\bkeptFrom\"G\n" +
 	"\fWatchRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04pathB\b\n" +
@@ -5840,7 +6000,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\x9a\x1e\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xd6\x1e\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5863,6 +6023,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05Close\x12\x1b.branchyard.v1.CloseRequest\x1a\x1a.branchyard.v1.BranchReply\x12B\n" +
 	"\x06Extend\x12\x1c.branchyard.v1.ExtendRequest\x1a\x1a.branchyard.v1.BranchReply\x124\n" +
 	"\aGetHead\x12\x14.branchyard.v1.Empty\x1a\x13.branchyard.v1.Head\x12:\n" +
+	"\n" +
+	"GetHistory\x12\x14.branchyard.v1.Empty\x1a\x16.branchyard.v1.History\x12:\n" +
 	"\x04List\x12\x1a.branchyard.v1.PathRequest\x1a\x16.branchyard.v1.Listing\x127\n" +
 	"\x04Read\x12\x1a.branchyard.v1.PathRequest\x1a\x13.branchyard.v1.File\x12B\n" +
 	"\x06Export\x12\x1c.branchyard.v1.ExportRequest\x1a\x18.branchyard.v1.FileBatch0\x01\x12E\n" +
@@ -5917,7 +6079,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),                  // 1: branchyard.v1.Empty
@@ -5947,137 +6109,138 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*Refreshed)(nil),              // 25: branchyard.v1.Refreshed
 	(*ReservationList)(nil),        // 26: branchyard.v1.ReservationList
 	(*Head)(nil),                   // 27: branchyard.v1.Head
-	(*PathRequest)(nil),            // 28: branchyard.v1.PathRequest
-	(*Entry)(nil),                  // 29: branchyard.v1.Entry
-	(*Listing)(nil),                // 30: branchyard.v1.Listing
-	(*File)(nil),                   // 31: branchyard.v1.File
-	(*ExportRequest)(nil),          // 32: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),              // 33: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),          // 34: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),           // 35: branchyard.v1.ImportHeader
-	(*ImportReservation)(nil),      // 36: branchyard.v1.ImportReservation
-	(*ImportFile)(nil),             // 37: branchyard.v1.ImportFile
-	(*ImportResult)(nil),           // 38: branchyard.v1.ImportResult
-	(*Commit)(nil),                 // 39: branchyard.v1.Commit
-	(*Change)(nil),                 // 40: branchyard.v1.Change
-	(*LogRequest)(nil),             // 41: branchyard.v1.LogRequest
-	(*CommitList)(nil),             // 42: branchyard.v1.CommitList
-	(*WatchRequest)(nil),           // 43: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),            // 44: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),               // 45: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),          // 46: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),            // 47: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),             // 48: branchyard.v1.FileChange
-	(*KeyRequest)(nil),             // 49: branchyard.v1.KeyRequest
-	(*Counter)(nil),                // 50: branchyard.v1.Counter
-	(*CounterList)(nil),            // 51: branchyard.v1.CounterList
-	(*ContextEntry)(nil),           // 52: branchyard.v1.ContextEntry
-	(*ContextList)(nil),            // 53: branchyard.v1.ContextList
-	(*MessageList)(nil),            // 54: branchyard.v1.MessageList
-	(*MailboxList)(nil),            // 55: branchyard.v1.MailboxList
-	(*Policy)(nil),                 // 56: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 57: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),             // 58: branchyard.v1.TenantList
-	(*AddImageRequest)(nil),        // 59: branchyard.v1.AddImageRequest
-	(*ImageRequest)(nil),           // 60: branchyard.v1.ImageRequest
-	(*SetTenantRequest)(nil),       // 61: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),           // 62: branchyard.v1.TokenRequest
-	(*Token)(nil),                  // 63: branchyard.v1.Token
-	(*ConfigureRequest)(nil),       // 64: branchyard.v1.ConfigureRequest
-	(*ChangeTrustRequest)(nil),     // 65: branchyard.v1.ChangeTrustRequest
-	(*Status)(nil),                 // 66: branchyard.v1.Status
-	(*NodeStatus)(nil),             // 67: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),            // 68: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),          // 69: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),           // 70: branchyard.v1.TenantStatus
-	(*Activity)(nil),               // 71: branchyard.v1.Activity
-	(*ActivityStep)(nil),           // 72: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),         // 73: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),           // 74: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil),      // 75: branchyard.v1.FileChange.Splice
-	nil,                            // 76: branchyard.v1.ConfigureRequest.CommittedBytesEntry
-	(*RunSpec)(nil),                // 77: branchyard.v1.RunSpec
-	(*Receipt)(nil),                // 78: branchyard.v1.Receipt
-	(*LiveRun)(nil),                // 79: branchyard.v1.LiveRun
-	(*Reservation)(nil),            // 80: branchyard.v1.Reservation
-	(*Tenant)(nil),                 // 81: branchyard.v1.Tenant
-	(*ImageManifest)(nil),          // 82: branchyard.v1.ImageManifest
-	(*TrustChange)(nil),            // 83: branchyard.v1.TrustChange
-	(*StartCampaignRequest)(nil),   // 84: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 85: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 86: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 87: branchyard.v1.ControlCampaignRequest
-	(*JoinRequest)(nil),            // 88: branchyard.v1.JoinRequest
-	(*ImagePart)(nil),              // 89: branchyard.v1.ImagePart
-	(*Image)(nil),                  // 90: branchyard.v1.Image
-	(*HeldHistory)(nil),            // 91: branchyard.v1.HeldHistory
-	(*BackupRequest)(nil),          // 92: branchyard.v1.BackupRequest
-	(*RestoreQueueRequest)(nil),    // 93: branchyard.v1.RestoreQueueRequest
-	(*SnapshotPart)(nil),           // 94: branchyard.v1.SnapshotPart
-	(*StartCampaignResult)(nil),    // 95: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 96: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 97: branchyard.v1.CampaignList
-	(*ImageList)(nil),              // 98: branchyard.v1.ImageList
-	(*JoinResult)(nil),             // 99: branchyard.v1.JoinResult
-	(*QueuePart)(nil),              // 100: branchyard.v1.QueuePart
+	(*History)(nil),                // 28: branchyard.v1.History
+	(*PathRequest)(nil),            // 29: branchyard.v1.PathRequest
+	(*Entry)(nil),                  // 30: branchyard.v1.Entry
+	(*Listing)(nil),                // 31: branchyard.v1.Listing
+	(*File)(nil),                   // 32: branchyard.v1.File
+	(*ExportRequest)(nil),          // 33: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),              // 34: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),          // 35: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),           // 36: branchyard.v1.ImportHeader
+	(*ImportReservation)(nil),      // 37: branchyard.v1.ImportReservation
+	(*ImportFile)(nil),             // 38: branchyard.v1.ImportFile
+	(*ImportResult)(nil),           // 39: branchyard.v1.ImportResult
+	(*Commit)(nil),                 // 40: branchyard.v1.Commit
+	(*Change)(nil),                 // 41: branchyard.v1.Change
+	(*LogRequest)(nil),             // 42: branchyard.v1.LogRequest
+	(*CommitList)(nil),             // 43: branchyard.v1.CommitList
+	(*WatchRequest)(nil),           // 44: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),            // 45: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),               // 46: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),          // 47: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),            // 48: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),             // 49: branchyard.v1.FileChange
+	(*KeyRequest)(nil),             // 50: branchyard.v1.KeyRequest
+	(*Counter)(nil),                // 51: branchyard.v1.Counter
+	(*CounterList)(nil),            // 52: branchyard.v1.CounterList
+	(*ContextEntry)(nil),           // 53: branchyard.v1.ContextEntry
+	(*ContextList)(nil),            // 54: branchyard.v1.ContextList
+	(*MessageList)(nil),            // 55: branchyard.v1.MessageList
+	(*MailboxList)(nil),            // 56: branchyard.v1.MailboxList
+	(*Policy)(nil),                 // 57: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 58: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),             // 59: branchyard.v1.TenantList
+	(*AddImageRequest)(nil),        // 60: branchyard.v1.AddImageRequest
+	(*ImageRequest)(nil),           // 61: branchyard.v1.ImageRequest
+	(*SetTenantRequest)(nil),       // 62: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),           // 63: branchyard.v1.TokenRequest
+	(*Token)(nil),                  // 64: branchyard.v1.Token
+	(*ConfigureRequest)(nil),       // 65: branchyard.v1.ConfigureRequest
+	(*ChangeTrustRequest)(nil),     // 66: branchyard.v1.ChangeTrustRequest
+	(*Status)(nil),                 // 67: branchyard.v1.Status
+	(*NodeStatus)(nil),             // 68: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),            // 69: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),          // 70: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),           // 71: branchyard.v1.TenantStatus
+	(*Activity)(nil),               // 72: branchyard.v1.Activity
+	(*ActivityStep)(nil),           // 73: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),         // 74: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),           // 75: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil),      // 76: branchyard.v1.FileChange.Splice
+	nil,                            // 77: branchyard.v1.ConfigureRequest.CommittedBytesEntry
+	(*RunSpec)(nil),                // 78: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 79: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 80: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 81: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 82: branchyard.v1.Tenant
+	(*ImageManifest)(nil),          // 83: branchyard.v1.ImageManifest
+	(*TrustChange)(nil),            // 84: branchyard.v1.TrustChange
+	(*StartCampaignRequest)(nil),   // 85: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 86: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 87: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 88: branchyard.v1.ControlCampaignRequest
+	(*JoinRequest)(nil),            // 89: branchyard.v1.JoinRequest
+	(*ImagePart)(nil),              // 90: branchyard.v1.ImagePart
+	(*Image)(nil),                  // 91: branchyard.v1.Image
+	(*HeldHistory)(nil),            // 92: branchyard.v1.HeldHistory
+	(*BackupRequest)(nil),          // 93: branchyard.v1.BackupRequest
+	(*RestoreQueueRequest)(nil),    // 94: branchyard.v1.RestoreQueueRequest
+	(*SnapshotPart)(nil),           // 95: branchyard.v1.SnapshotPart
+	(*StartCampaignResult)(nil),    // 96: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 97: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 98: branchyard.v1.CampaignList
+	(*ImageList)(nil),              // 99: branchyard.v1.ImageList
+	(*JoinResult)(nil),             // 100: branchyard.v1.JoinResult
+	(*QueuePart)(nil),              // 101: branchyard.v1.QueuePart
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	77,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	78,  // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	78,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	79,  // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,   // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,   // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,   // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,   // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,   // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,   // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	78,  // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	79,  // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	79,  // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	78,  // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	79,  // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	79,  // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	80,  // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	80,  // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	79,  // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	80,  // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15,  // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	78,  // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	79,  // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,   // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
 	23,  // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
 	24,  // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
 	24,  // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
-	80,  // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	29,  // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	29,  // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	31,  // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	35,  // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	37,  // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	52,  // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	36,  // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
-	78,  // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	40,  // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	39,  // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	31,  // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	31,  // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	40,  // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
-	48,  // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	81,  // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	30,  // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	30,  // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	32,  // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	36,  // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	38,  // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	53,  // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	37,  // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
+	79,  // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	41,  // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	40,  // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	32,  // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	32,  // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	41,  // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
+	49,  // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
 	0,   // 34: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	75,  // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	39,  // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	50,  // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	52,  // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	81,  // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	82,  // 40: branchyard.v1.AddImageRequest.manifest:type_name -> branchyard.v1.ImageManifest
+	76,  // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	40,  // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	51,  // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	53,  // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	82,  // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	83,  // 40: branchyard.v1.AddImageRequest.manifest:type_name -> branchyard.v1.ImageManifest
 	15,  // 41: branchyard.v1.AddImageRequest.fence:type_name -> branchyard.v1.Fence
 	15,  // 42: branchyard.v1.ImageRequest.fence:type_name -> branchyard.v1.Fence
-	81,  // 43: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	82,  // 43: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
 	15,  // 44: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
 	15,  // 45: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	76,  // 46: branchyard.v1.ConfigureRequest.committed_bytes:type_name -> branchyard.v1.ConfigureRequest.CommittedBytesEntry
+	77,  // 46: branchyard.v1.ConfigureRequest.committed_bytes:type_name -> branchyard.v1.ConfigureRequest.CommittedBytesEntry
 	15,  // 47: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	83,  // 48: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
+	84,  // 48: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
 	15,  // 49: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
-	67,  // 50: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	68,  // 51: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	70,  // 52: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	69,  // 53: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	73,  // 54: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	72,  // 55: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	68,  // 50: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	69,  // 51: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	71,  // 52: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	70,  // 53: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	74,  // 54: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	73,  // 55: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
 	1,   // 56: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
 	3,   // 57: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
 	3,   // 58: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
@@ -6087,113 +6250,115 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	14,  // 62: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
 	16,  // 63: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
 	1,   // 64: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	77,  // 65: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	84,  // 66: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	85,  // 67: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	86,  // 68: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	87,  // 69: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	78,  // 65: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	85,  // 66: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	86,  // 67: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	87,  // 68: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	88,  // 69: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
 	17,  // 70: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
 	18,  // 71: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
 	19,  // 72: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
 	20,  // 73: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
 	22,  // 74: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
 	1,   // 75: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	28,  // 76: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	28,  // 77: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	32,  // 78: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	34,  // 79: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	41,  // 80: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	43,  // 81: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	44,  // 82: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	46,  // 83: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	49,  // 84: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	49,  // 85: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	49,  // 86: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	49,  // 87: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	49,  // 88: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	49,  // 89: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,   // 90: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,   // 91: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,   // 92: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
-	1,   // 93: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,   // 94: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	57,  // 95: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	61,  // 96: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	62,  // 97: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	62,  // 98: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	64,  // 99: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	65,  // 100: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
-	88,  // 101: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	89,  // 102: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
-	89,  // 103: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
-	59,  // 104: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
-	60,  // 105: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
-	90,  // 106: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
-	91,  // 107: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
-	92,  // 108: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
-	93,  // 109: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
-	92,  // 110: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
-	94,  // 111: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
-	1,   // 112: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,   // 113: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,   // 114: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,   // 115: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,   // 116: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11,  // 117: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13,  // 118: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,   // 119: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11,  // 120: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	26,  // 121: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,   // 122: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	95,  // 123: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	96,  // 124: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	97,  // 125: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	96,  // 126: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21,  // 127: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21,  // 128: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21,  // 129: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21,  // 130: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	21,  // 131: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
-	27,  // 132: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	30,  // 133: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	31,  // 134: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	33,  // 135: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	38,  // 136: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	42,  // 137: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	42,  // 138: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	45,  // 139: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	47,  // 140: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	50,  // 141: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	51,  // 142: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	52,  // 143: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	53,  // 144: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	54,  // 145: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	55,  // 146: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	56,  // 147: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	58,  // 148: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	98,  // 149: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
-	66,  // 150: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	71,  // 151: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	78,  // 152: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	81,  // 153: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	63,  // 154: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,   // 155: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,   // 156: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,   // 157: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	99,  // 158: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	1,   // 159: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
-	89,  // 160: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
-	90,  // 161: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
-	1,   // 162: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
-	82,  // 163: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
-	91,  // 164: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
-	100, // 165: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
-	1,   // 166: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
-	94,  // 167: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
-	1,   // 168: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
-	74,  // 169: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	113, // [113:170] is the sub-list for method output_type
-	56,  // [56:113] is the sub-list for method input_type
+	1,   // 76: branchyard.v1.Branchyard.GetHistory:input_type -> branchyard.v1.Empty
+	29,  // 77: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	29,  // 78: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	33,  // 79: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	35,  // 80: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	42,  // 81: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	44,  // 82: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	45,  // 83: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	47,  // 84: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	50,  // 85: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	50,  // 86: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	50,  // 87: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	50,  // 88: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	50,  // 89: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	50,  // 90: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,   // 91: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,   // 92: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,   // 93: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
+	1,   // 94: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,   // 95: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	58,  // 96: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	62,  // 97: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	63,  // 98: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	63,  // 99: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	65,  // 100: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	66,  // 101: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
+	89,  // 102: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	90,  // 103: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
+	90,  // 104: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
+	60,  // 105: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
+	61,  // 106: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
+	91,  // 107: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
+	92,  // 108: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
+	93,  // 109: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
+	94,  // 110: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
+	93,  // 111: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
+	95,  // 112: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
+	1,   // 113: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,   // 114: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,   // 115: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,   // 116: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,   // 117: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11,  // 118: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13,  // 119: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,   // 120: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11,  // 121: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	26,  // 122: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,   // 123: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	96,  // 124: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	97,  // 125: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	98,  // 126: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	97,  // 127: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21,  // 128: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21,  // 129: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21,  // 130: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21,  // 131: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21,  // 132: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	27,  // 133: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	28,  // 134: branchyard.v1.Branchyard.GetHistory:output_type -> branchyard.v1.History
+	31,  // 135: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	32,  // 136: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	34,  // 137: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	39,  // 138: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	43,  // 139: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	43,  // 140: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	46,  // 141: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	48,  // 142: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	51,  // 143: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	52,  // 144: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	53,  // 145: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	54,  // 146: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	55,  // 147: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	56,  // 148: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	57,  // 149: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	59,  // 150: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	99,  // 151: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
+	67,  // 152: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	72,  // 153: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	79,  // 154: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	82,  // 155: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	64,  // 156: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,   // 157: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,   // 158: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,   // 159: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	100, // 160: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	1,   // 161: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
+	90,  // 162: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
+	91,  // 163: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
+	1,   // 164: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
+	83,  // 165: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
+	92,  // 166: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
+	101, // 167: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
+	1,   // 168: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
+	95,  // 169: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
+	1,   // 170: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
+	75,  // 171: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	114, // [114:172] is the sub-list for method output_type
+	56,  // [56:114] is the sub-list for method input_type
 	56,  // [56:56] is the sub-list for extension type_name
 	56,  // [56:56] is the sub-list for extension extendee
 	0,   // [0:56] is the sub-list for field type_name
@@ -6211,22 +6376,22 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_tenant_proto_init()
 	file_branchyard_v1_trust_proto_init()
 	file_branchyard_v1_service_proto_msgTypes[20].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[27].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[31].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[36].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[42].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[48].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[63].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[70].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[28].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[32].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[35].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[37].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[41].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[43].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[64].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

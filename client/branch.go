@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 const (
@@ -29,6 +30,9 @@ type Branch struct {
 	// OnMove, if set, is called by the first Exec after the branch has moved to another worker. The notice says what was
 	// lost, which is at least its processes.
 	OnMove func(notice string)
+	// OnMask, if set, is called once by each Exec or refresh in whose output a secret is replaced by "***".
+	// Use Read for a file's exact bytes.
+	OnMask func()
 }
 
 // EndedError says that a command could not run, or not to its end, because the run has ended.
@@ -53,7 +57,36 @@ func (c *Client) Branch(id string) *Branch { return &Branch{client: c, ID: id} }
 // Exec runs a command in the branch's sandbox, once, and returns its exit code. Any of the streams may be nil.
 // If ctx ends or a stream fails, the command is killed. A Read of stdin may still be under way when Exec returns.
 func (b *Branch) Exec(ctx context.Context, command []string, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
-	request := &api.ExecRequest{Id: b.ID, Call: NewID(), Command: command, HasInput: stdin != nil}
+	return b.exec(ctx, &api.ExecRequest{Command: command}, stdin, stdout, stderr)
+}
+
+// Read streams a file of the branch to w, byte for byte. It is a read like any command's. After an error, discard what w got.
+// A path starts at the workspace's root, and links are followed as long as they stay in it.
+func (b *Branch) Read(ctx context.Context, path string, w io.Writer) error {
+	return b.fileCall(ctx, path, &api.ExecRequest{ReadFile: api.QuotePath(path)}, nil, w)
+}
+
+// Write replaces a file of the branch by all of content, or creates it and its directories. It is a write like any
+// command's. The file stays as it is unless content ends without an error. After any error, it is safe to write again.
+func (b *Branch) Write(ctx context.Context, path string, content io.Reader) error {
+	return b.fileCall(ctx, path, &api.ExecRequest{WriteFile: api.QuotePath(path)}, content, nil)
+}
+
+func (b *Branch) fileCall(ctx context.Context, path string, request *api.ExecRequest, in io.Reader, out io.Writer) error {
+	if err := limits.CheckPath(path); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	var stderr bytes.Buffer
+	code, err := b.exec(ctx, request, in, out, &stderr)
+	if err != nil || code == 0 {
+		return err
+	}
+	said := cmp.Or(string(bytes.TrimSpace(stderr.Bytes())), fmt.Sprintf("the call for %q was killed (exit code %d)", path, code))
+	return &answerError{map[int]error{2: ErrNotFound, 3: ErrDenied}[code], said} // see api.ExecRequest
+}
+
+func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
+	request.Id, request.Call, request.HasInput = b.ID, NewID(), stdin != nil
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	kill := sync.OnceFunc(func() {
@@ -69,11 +102,15 @@ func (b *Branch) Exec(ctx context.Context, command []string, stdin io.Reader, st
 			}
 		}()
 	}
-	for onMove := b.OnMove; ; {
+	for onMove, onMask := b.OnMove, b.OnMask; ; {
 		reply, err := unary(ctx, b.client, service.Exec, request)
 		if reply.GetMoved() != "" && onMove != nil {
 			onMove(reply.Moved)
 			onMove = nil
+		}
+		if reply.GetMasked() && onMask != nil {
+			onMask()
+			onMask = nil
 		}
 		for _, frame := range reply.GetOutput() {
 			to := stdout

@@ -70,8 +70,12 @@ type Campaign struct {
 func (c *Client) Campaign(name string) *Campaign { return &Campaign{client: c, Name: name} }
 
 // Campaigns lists a tenant's campaigns, or with no tenant all that the token may see, newest first.
+// If there are too many, the newest come with ErrIncomplete.
 func (c *Client) Campaigns(ctx context.Context, tenant string) ([]*api.Campaign, error) {
 	list, err := unary(ctx, c, service.ListCampaigns, &api.ListCampaignsRequest{Tenant: tenant})
+	if list.GetOmitted() > 0 {
+		err = fmt.Errorf("%w: it lacks the %d oldest campaigns", ErrIncomplete, list.Omitted)
+	}
 	return list.GetCampaigns(), err
 }
 

@@ -128,6 +128,9 @@ type bearer struct {
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", b.authorization)
 	request.Header.Set(api.ReleaseHeader, strconv.Itoa(upgrade.This))
+	if history := historyIn(request.Context()); history != "" {
+		request.Header.Set(api.HistoryHeader, history)
+	}
 	if b.queuesIfBusy {
 		request.Header.Set(api.IfBusyHeader, api.IfBusyQueue)
 	}

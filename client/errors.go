@@ -21,6 +21,12 @@ var (
 // ErrUnknownToken is the ErrDenied of a token that the cluster has revoked, or never had.
 var ErrUnknownToken = fmt.Errorf("%w: unknown token", ErrDenied)
 
+// ErrHistoryChanged says that the caller's versions are, or may be, those of another history. See InHistory.
+var ErrHistoryChanged = errors.New("the history has changed")
+
+// ErrIncomplete comes with the part of a list that could be had.
+var ErrIncomplete = errors.New("the list is incomplete")
+
 // A RefusedError says that the cluster has accepted no run with a request's id, and when to try again.
 // A client that has reported an unknown outcome for an id never returns one for that id.
 type RefusedError struct {
@@ -100,6 +106,9 @@ func translate(err error) error {
 		return fmt.Errorf("%w: the gateway lacks this call, so it may have an older version: %w", ErrUnavailable, failure.Unwrap())
 	case !connect.IsWireError(err):
 		return fmt.Errorf("%w: %w", ErrUnavailable, failure.Unwrap())
+	}
+	if failure.Code() == connect.CodeFailedPrecondition && failure.Meta().Get(api.HistoryHeader) != "" {
+		return &answerError{ErrHistoryChanged, failure.Message()}
 	}
 	for _, detail := range failure.Details() {
 		if value, _ := detail.Value(); value != nil {

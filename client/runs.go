@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -110,8 +111,24 @@ func (c *Client) GetRun(ctx context.Context, id string, wait bool) (*api.RunStat
 	return state, err
 }
 
-// Runs lists live, queued and recently ended runs.
+// Runs lists live, queued and ended runs. It looks as far back as it must to find as many ended runs as the request's limit.
+// The list's Next, MoreLive, QueuedOmitted and KeptFrom say what it leaves out.
 func (c *Client) Runs(ctx context.Context, request *api.ListRunsRequest) (*api.RunList, error) {
+	all, err := c.RunsPage(ctx, request)
+	limit, request := int(cmp.Or(request.GetLimit(), api.DefaultListLimit)), cmp.Or(request.CloneVT(), &api.ListRunsRequest{})
+	for err == nil && all.Next != "" && len(all.Ended) < limit {
+		request.After, request.Limit = all.Next, uint32(limit-len(all.Ended))
+		var page *api.RunList
+		if page, err = c.RunsPage(ctx, request); err != nil {
+			return nil, err
+		}
+		all.Ended, all.Next, all.ReachedUnixNs, all.KeptFrom = append(all.Ended, page.Ended...), page.Next, page.ReachedUnixNs, page.KeptFrom
+	}
+	return all, err
+}
+
+// RunsPage is one step of Runs, which takes a bounded time. It may have few ended runs or none, though it has a Next.
+func (c *Client) RunsPage(ctx context.Context, request *api.ListRunsRequest) (*api.RunList, error) {
 	return unary(ctx, c, service.ListRuns, request)
 }
 
@@ -134,8 +151,11 @@ func (c *Client) KillTenant(ctx context.Context, tenant string) error {
 	return err
 }
 
-// Reservations lists who holds what, and who waits.
+// Reservations lists who holds what, and who waits. If there are too many, the first come with ErrIncomplete.
 func (c *Client) Reservations(ctx context.Context) ([]*api.Reservation, error) {
 	list, err := unary(ctx, c, service.ListReservations, &api.Empty{})
+	if list.GetMore() {
+		err = fmt.Errorf("%w: it has only the first %d reservations", ErrIncomplete, len(list.Reservations))
+	}
 	return list.GetReservations(), err
 }

@@ -95,46 +95,6 @@ func (c *Client) export(ctx context.Context, request *api.ExportRequest, visit f
 	return request.GetAt(), err
 }
 
-// Log returns up to limit commits that changed anything at or under path, newest first. Zero means all.
-func (c *Client) Log(ctx context.Context, path string, at *uint64, limit int) ([]*api.Commit, error) {
-	return c.LogWith(ctx, &api.LogRequest{Path: api.QuotePath(path), At: at}, limit)
-}
-
-// LogWith is Log with all of the request's options but its limit.
-func (c *Client) LogWith(ctx context.Context, request *api.LogRequest, limit int) ([]*api.Commit, error) {
-	var commits []*api.Commit
-	for request = request.CloneVT(); ; {
-		if request.Limit = 1000; limit > 0 {
-			request.Limit = uint32(min(limit-len(commits), 1000))
-		}
-		page, err := unary(ctx, c, service.Log, request)
-		if err != nil {
-			return nil, err
-		}
-		commits, request.At = append(commits, page.Commits...), &page.Next
-		if page.Next == 0 || limit > 0 && len(commits) >= limit {
-			return commits, nil
-		}
-	}
-}
-
-// Watch hands visit every commit after a version that changed anything at or under path, in order,
-// with no gap or repeat. It returns when ctx ends or visit fails.
-func (c *Client) Watch(ctx context.Context, path string, after *uint64, visit func(*api.Commit) error) error {
-	r := &retrier{client: c}
-	return r.do(ctx, func(s service) error {
-		return receive(ctx, r, s, service.Watch, &api.WatchRequest{Path: api.QuotePath(path), After: after}, func(list *api.CommitList) error {
-			after = &list.Next
-			for _, commit := range list.Commits {
-				if err := visit(commit); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	})
-}
-
 // Replay hands visit, once each and in order, what the versions above after and up to last did to files.
 func (c *Client) Replay(ctx context.Context, after, last uint64, visit func(*api.FileChange) error) error {
 	return c.ReplayWith(ctx, &api.ReplayRequest{After: after, Last: last}, visit)

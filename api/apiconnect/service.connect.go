@@ -79,6 +79,8 @@ const (
 	BranchyardExtendProcedure = "/branchyard.v1.Branchyard/Extend"
 	// BranchyardGetHeadProcedure is the fully-qualified name of the Branchyard's GetHead RPC.
 	BranchyardGetHeadProcedure = "/branchyard.v1.Branchyard/GetHead"
+	// BranchyardGetHistoryProcedure is the fully-qualified name of the Branchyard's GetHistory RPC.
+	BranchyardGetHistoryProcedure = "/branchyard.v1.Branchyard/GetHistory"
 	// BranchyardListProcedure is the fully-qualified name of the Branchyard's List RPC.
 	BranchyardListProcedure = "/branchyard.v1.Branchyard/List"
 	// BranchyardReadProcedure is the fully-qualified name of the Branchyard's Read RPC.
@@ -192,6 +194,7 @@ type BranchyardClient interface {
 	// Extend adds to the branch's time limit, up to its tenant's.
 	Extend(context.Context, *api.ExtendRequest) (*api.BranchReply, error)
 	GetHead(context.Context, *api.Empty) (*api.Head, error)
+	GetHistory(context.Context, *api.Empty) (*api.History, error)
 	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
 	Read(context.Context, *api.PathRequest) (*api.File, error)
@@ -368,6 +371,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+BranchyardGetHeadProcedure,
 			connect.WithSchema(branchyardMethods.ByName("GetHead")),
+			connect.WithClientOptions(opts...),
+		),
+		getHistory: connect.NewClient[api.Empty, api.History](
+			httpClient,
+			baseURL+BranchyardGetHistoryProcedure,
+			connect.WithSchema(branchyardMethods.ByName("GetHistory")),
 			connect.WithClientOptions(opts...),
 		),
 		list: connect.NewClient[api.PathRequest, api.Listing](
@@ -617,6 +626,7 @@ type branchyardClient struct {
 	close            *connect.Client[api.CloseRequest, api.BranchReply]
 	extend           *connect.Client[api.ExtendRequest, api.BranchReply]
 	getHead          *connect.Client[api.Empty, api.Head]
+	getHistory       *connect.Client[api.Empty, api.History]
 	list             *connect.Client[api.PathRequest, api.Listing]
 	read             *connect.Client[api.PathRequest, api.File]
 	export           *connect.Client[api.ExportRequest, api.FileBatch]
@@ -818,6 +828,15 @@ func (c *branchyardClient) Extend(ctx context.Context, req *api.ExtendRequest) (
 // GetHead calls branchyard.v1.Branchyard.GetHead.
 func (c *branchyardClient) GetHead(ctx context.Context, req *api.Empty) (*api.Head, error) {
 	response, err := c.getHead.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetHistory calls branchyard.v1.Branchyard.GetHistory.
+func (c *branchyardClient) GetHistory(ctx context.Context, req *api.Empty) (*api.History, error) {
+	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1154,6 +1173,7 @@ type BranchyardHandler interface {
 	// Extend adds to the branch's time limit, up to its tenant's.
 	Extend(context.Context, *api.ExtendRequest) (*api.BranchReply, error)
 	GetHead(context.Context, *api.Empty) (*api.Head, error)
+	GetHistory(context.Context, *api.Empty) (*api.History, error)
 	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
 	Read(context.Context, *api.PathRequest) (*api.File, error)
@@ -1326,6 +1346,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardGetHeadProcedure,
 		svc.GetHead,
 		connect.WithSchema(branchyardMethods.ByName("GetHead")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardGetHistoryHandler := connect.NewUnaryHandlerSimple(
+		BranchyardGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(branchyardMethods.ByName("GetHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardListHandler := connect.NewUnaryHandlerSimple(
@@ -1592,6 +1618,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardExtendHandler.ServeHTTP(w, r)
 		case BranchyardGetHeadProcedure:
 			branchyardGetHeadHandler.ServeHTTP(w, r)
+		case BranchyardGetHistoryProcedure:
+			branchyardGetHistoryHandler.ServeHTTP(w, r)
 		case BranchyardListProcedure:
 			branchyardListHandler.ServeHTTP(w, r)
 		case BranchyardReadProcedure:
@@ -1753,6 +1781,10 @@ func (UnimplementedBranchyardHandler) Extend(context.Context, *api.ExtendRequest
 
 func (UnimplementedBranchyardHandler) GetHead(context.Context, *api.Empty) (*api.Head, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetHead is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) GetHistory(context.Context, *api.Empty) (*api.History, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetHistory is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) List(context.Context, *api.PathRequest) (*api.Listing, error) {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +20,7 @@ import (
 
 func newBranch() *cobra.Command {
 	return Family("branch", "Drive a run from outside, one command at a time",
-		newBranchOpen(), newBranchExec(), newBranchRefresh(), newBranchSnapshot(), newBranchExtend(),
+		newBranchOpen(), newBranchExec(), newBranchRead(), newBranchWrite(), newBranchRefresh(), newBranchSnapshot(), newBranchExtend(),
 		newBranchCommit(), newBranchClose())
 }
 
@@ -26,6 +28,9 @@ func newBranch() *cobra.Command {
 func branchOf(c Call) *client.Branch {
 	branch := c.Cluster.Branch(c.Operands[0])
 	branch.OnMove = func(notice string) { fmt.Fprintln(c.ErrOrStderr(), "branchyard:", Inert(notice)) }
+	branch.OnMask = func() {
+		fmt.Fprintln(c.ErrOrStderr(), "branchyard:", maskNotice+"; `branchyard branch read` gives a file's exact bytes")
+	}
 	return branch
 }
 
@@ -59,7 +64,7 @@ func newBranchExec() *cobra.Command {
 		Short: "Run a command in an open branch",
 		Long: `Run a command in an open branch, in /workspace, and stream its input and output. Interrupting this kills the
 command, and leaves the branch open. It exits as the command did: 126 or 127 if that could not start, and 125 if the
-branch could not run it to its end.`,
+branch could not run it to its end. The tenant's secrets are masked in the output, so get a file with branch read.`,
 		Example: "  branchyard branch exec fix-42 -- go test ./...\n  branchyard branch exec fix-42 -- patch -p1 < fix.patch",
 		Args:    cobra.MinimumNArgs(2),
 	}
@@ -70,10 +75,7 @@ branch could not run it to its end.`,
 		if info, err := os.Stdin.Stat(); *stdin || !c.Flags().Changed("stdin") && err == nil && info.Mode()&fs.ModeCharDevice == 0 {
 			input = c.InOrStdin()
 		}
-		// Dying of these would leave the command waiting for ever for a reader.
-		// A lost gateway raises SIGPIPE too, so only a failed write says that the reader has gone.
-		signal.Ignore(syscall.SIGPIPE)
-		ctx, stop := signal.NotifyContext(c.Context(), syscall.SIGHUP)
+		ctx, stop := outlastingSignals(c.Context())
 		defer stop()
 		code, err := branchOf(c).Exec(ctx, c.Operands[1:], input, interruptible{ctx, c.OutOrStdout()}, interruptible{ctx, c.ErrOrStderr()})
 		if err != nil || code == 0 {
@@ -89,6 +91,59 @@ branch could not run it to its end.`,
 		return err
 	}
 	return command
+}
+
+// outlastingSignals keeps this process alive to end its call, which would otherwise wait for ever for a reader.
+// A lost gateway raises SIGPIPE too, so only a failed write says that the reader has gone.
+func outlastingSignals(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
+}
+
+const aboutBranchFiles = `
+PATH starts at the workspace's root, and links are followed as long as they stay in it.`
+
+func newBranchRead() *cobra.Command {
+	return &cobra.Command{
+		Use:     "read ID PATH",
+		Short:   "Print a file of an open branch, byte for byte",
+		Long:    "Print a file of an open branch, byte for byte. The branch has then read it. If this fails, discard what it printed." + aboutBranchFiles,
+		Example: "  branchyard branch read fix-42 compose.yaml > compose.yaml",
+		Args:    cobra.ExactArgs(2),
+		RunE: Connected(func(c Call) error {
+			ctx, stop := outlastingSignals(c.Context())
+			defer stop()
+			path := workspacePath(c.Operands[1])
+			if !WantsJSON(c.Command) {
+				return branchOf(c).Read(ctx, path, interruptible{ctx, c.OutOrStdout()})
+			}
+			var content bytes.Buffer
+			if err := branchOf(c).Read(ctx, path, &content); err != nil {
+				return err
+			}
+			return PrintJSON(c.Command, withContent(map[string]any{"path": api.QuotePath(path)}, "content", content.Bytes()))
+		}),
+	}
+}
+
+func newBranchWrite() *cobra.Command {
+	return &cobra.Command{
+		Use:   "write ID PATH",
+		Short: "Replace a file of an open branch by standard input, byte for byte",
+		Long: `Replace a file of an open branch by standard input, byte for byte, or create it and its directories.
+The file keeps its permissions, and is not touched until the input has ended. If this fails, it is safe to repeat.` + aboutBranchFiles,
+		Example: "  branchyard branch write fix-42 compose.yaml < compose.yaml",
+		Args:    cobra.ExactArgs(2),
+		RunE: Connected(func(c Call) error {
+			ctx, stop := outlastingSignals(c.Context())
+			defer stop()
+			path := workspacePath(c.Operands[1])
+			if err := branchOf(c).Write(ctx, path, c.InOrStdin()); err != nil {
+				return err
+			}
+			return Report(c.Command, map[string]any{"id": c.Operands[0], "path": api.QuotePath(path)}, func(io.Writer) {})
+		}),
+	}
 }
 
 func newBranchRefresh() *cobra.Command {

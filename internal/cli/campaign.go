@@ -215,7 +215,9 @@ func newCampaignList() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: Connected(func(c Call) error {
 			campaigns, err := c.Cluster.Campaigns(c.Context(), tenant)
-			if err != nil {
+			if errors.Is(err, client.ErrIncomplete) {
+				defer Note(c.Command, "%v; `campaign remove` forgets one that is done", err)
+			} else if err != nil {
 				return err
 			}
 			return Report(c.Command, &api.CampaignList{Campaigns: campaigns}, func(out io.Writer) {

@@ -19,6 +19,8 @@ type Call struct {
 	Operands []string
 }
 
+const historyFlag = "in-history"
+
 // Connected turns run into a command's RunE.
 func Connected(run func(Call) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
@@ -28,6 +30,12 @@ func Connected(run func(Call) error) func(*cobra.Command, []string) error {
 			return err
 		}
 		defer cluster.Close()
+		if history := command.Flag(historyFlag); history != nil && history.Changed {
+			if history.Value.String() == "" { // it would check nothing
+				return UsageError("--in-history is empty")
+			}
+			command.SetContext(client.InHistory(command.Context(), history.Value.String()))
+		}
 		err = run(Call{command, cluster, args})
 		if errors.Is(err, client.ErrUnavailable) && command.Name() != "status" {
 			err = fmt.Errorf("%w\n`branchyard status` shows what is down, and `branchyard up` starts a local cluster", err)

@@ -25,17 +25,19 @@ func newLog() *cobra.Command {
 		Example: "  branchyard log --tenant red --since 30m\n  branchyard log src/parser.go -n 5 --json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: Connected(func(c Call) error {
-			commits, err := c.Cluster.LogWith(c.Context(), &api.LogRequest{
+			list, err := c.Cluster.LogList(c.Context(), &api.LogRequest{
 				Path: api.QuotePath(workspacePath(c.arg(0))), At: c.version("at"), Tenant: tenant, After: from.version, SinceUnixNs: from.unixNs,
 			}, int(limit))
 			if err != nil {
 				return err
 			}
-			if limit > 0 && len(commits) == int(limit) && !c.Flags().Changed("limit") {
+			if full := limit > 0 && len(list.Commits) == int(limit); full && !c.Flags().Changed("limit") {
 				defer fmt.Fprintf(c.ErrOrStderr(), "these are the newest %d; -n 0 lists all\n", limit)
+			} else if !full && list.KeptFrom > 0 {
+				defer Note(c.Command, "commits before version %d are no longer kept", list.KeptFrom)
 			}
-			return Report(c.Command, map[string]any{"commits": Fields(&api.CommitList{Commits: commits})["commits"]}, func(out io.Writer) {
-				for _, commit := range commits {
+			return Report(c.Command, list, func(out io.Writer) {
+				for _, commit := range list.Commits {
 					printCommit(out, commit)
 				}
 			})
@@ -49,10 +51,11 @@ func newLog() *cobra.Command {
 
 func newWatch() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "watch [PATH]",
-		Short:   "Follow commits as they land",
-		Long:    "Print each commit in order, with no gap or repeat, until interrupted. With --json, each is one line.",
-		Example: "  branchyard watch src\n  branchyard watch --after 1200 --json",
+		Use:   "watch [PATH]",
+		Short: "Follow commits as they land",
+		Long: `Print each commit in order, with no gap or repeat, until interrupted. With --json, each is one line.
+To go on later, save a commit's version and its history. A cluster that was restored refuses --after without --in-history.`,
+		Example: "  branchyard watch src\n  branchyard watch --after 1200 --in-history 5e0c1f6a9b3d7c42 --json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: Connected(func(c Call) error {
 			err := c.Cluster.Watch(c.Context(), workspacePath(c.arg(0)), c.version("after"), func(commit *api.Commit) error {
@@ -66,6 +69,25 @@ func newWatch() *cobra.Command {
 	}
 	command.Flags().Uint64("after", 0, "start after this version instead of the head")
 	return command
+}
+
+func newHead() *cobra.Command {
+	return &cobra.Command{
+		Use:   "head",
+		Short: "Print the newest version, and the id of its history",
+		Long: `Print the newest version, and the id of its history. A restore begins another history, in which the same numbers
+mean other commits. So save the id with a version, and give it to later commands as --in-history.`,
+		Example: "  read -r version history < <(branchyard head)\n  branchyard watch --after $version --in-history $history",
+		Args:    cobra.NoArgs,
+		RunE: Connected(func(c Call) error {
+			history, err := c.Cluster.History(c.Context())
+			if err != nil {
+				return err
+			}
+			object := map[string]any{"version": history.Version, "history": history.Id, "restored": history.Restored}
+			return Report(c.Command, object, func(out io.Writer) { Row(out, history.Version, history.Id) })
+		}),
+	}
 }
 
 func printCommit(out io.Writer, commit *api.Commit) {

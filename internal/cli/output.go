@@ -80,6 +80,11 @@ func plain(value protoreflect.Value) any {
 	}
 }
 
+// Note says on standard error what a command's result leaves out.
+func Note(command *cobra.Command, format string, arguments ...any) {
+	command.PrintErrf("branchyard: "+format+"\n", arguments...)
+}
+
 // withContent adds bytes to a JSON object: under name if they are UTF-8, and otherwise under name_base64.
 func withContent(object map[string]any, name string, content []byte) map[string]any {
 	if utf8.Valid(content) {

@@ -14,6 +14,8 @@ import (
 // printedIgnored is how many ignored paths a receipt names as text.
 const printedIgnored = 20
 
+const maskNotice = "a secret in the output was replaced by ***"
+
 func newReceipt() *cobra.Command {
 	var wait bool
 	command := &cobra.Command{
@@ -70,6 +72,9 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 		fmt.Fprintf(out, ": %s", Inert(receipt.Detail))
 	}
 	fmt.Fprintln(out)
+	if receipt.OutputMasked {
+		fmt.Fprintln(out, " ", maskNotice)
+	}
 	if receipt.LostWorker != "" {
 		fmt.Fprintf(out, "  started again after %s was lost\n", Inert(receipt.LostWorker))
 	}

@@ -41,7 +41,7 @@ func newSubmission(command *cobra.Command) *submission {
 	s := &submission{spec: &api.RunSpec{}}
 	flags := command.Flags()
 	flags.StringVar(&s.spec.Tenant, "tenant", "", "the tenant to run as (default: the token's)")
-	flags.StringVar(&s.spec.Id, "id", "", "the run's id; running an id again returns its receipt and starts nothing")
+	flags.StringVar(&s.spec.Id, "id", "", "the run's id; the same kind of request with an id again returns its receipt and starts nothing")
 	flags.StringVarP(&s.spec.Message, "message", "m", "", "the commit message")
 	flags.DurationVar(&s.timeout, "timeout", 0, "the time limit of one attempt (default 10m)")
 	flags.Uint32Var(&s.spec.MaxAttempts, "max-attempts", limits.Attempts, "give up after this many attempts; with 1, a run that loses its worker does not start again")

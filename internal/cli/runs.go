@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 )
 
 func newRuns() *cobra.Command {
@@ -25,9 +27,7 @@ func newRuns() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if runs.QueuedOmitted {
-				c.PrintErrln("branchyard: some queued runs may be missing: a node did not answer, or a tenant has 1,000 or more")
-			}
+			defer noteOmittedRuns(c, runs)
 			return Report(c.Command, runs, func(out io.Writer) {
 				Row(out, "ID", "TENANT", "STATE", "ATTEMPTS", "AGE", "COMMAND")
 				for _, run := range slices.Concat(runs.Live, runs.Queued) {
@@ -43,6 +43,21 @@ func newRuns() *cobra.Command {
 	command.Flags().Uint32VarP(&request.Limit, "limit", "n", 100, "how many live runs, and how many queued and ended ones")
 	command.Flags().BoolVar(&request.LiveOnly, "live", false, "only runs that have no receipt yet")
 	return command
+}
+
+func noteOmittedRuns(c Call, runs *api.RunList) {
+	if runs.QueuedOmitted {
+		Note(c.Command, "some queued runs may be missing: a node did not answer, or a tenant has 1,000 or more")
+	}
+	if runs.MoreLive {
+		Note(c.Command, "more runs are live or queued; -n lists more")
+	}
+	if runs.Next != "" && !c.Flags().Changed("limit") {
+		Note(c.Command, "these are the last %d runs that ended; -n lists more", len(runs.Ended))
+	}
+	if runs.KeptFrom > 0 {
+		Note(c.Command, "runs that ended before version %d are no longer kept", runs.KeptFrom)
+	}
 }
 
 func newLogs() *cobra.Command {
@@ -61,11 +76,14 @@ func newLogs() *cobra.Command {
 			}
 			ctx, fail := context.WithCancelCause(c.Context())
 			defer fail(nil)
-			_, err := c.Cluster.Logs(ctx, c.Operands[0], follow, func(frame *api.OutputFrame) {
+			receipt, err := c.Cluster.Logs(ctx, c.Operands[0], follow, func(frame *api.OutputFrame) {
 				if err := show(frame); err != nil {
 					fail(err)
 				}
 			})
+			if receipt.GetOutputMasked() {
+				Note(c.Command, maskNotice)
+			}
 			return cmp.Or(context.Cause(ctx), err)
 		}),
 	}
@@ -110,10 +128,12 @@ func newReservations() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: Connected(func(c Call) error {
 			reservations, err := c.Cluster.Reservations(c.Context())
-			if err != nil {
+			if errors.Is(err, client.ErrIncomplete) {
+				defer Note(c.Command, "%v", err)
+			} else if err != nil {
 				return err
 			}
-			return Report(c.Command, &api.ReservationList{Reservations: reservations}, func(out io.Writer) {
+			return Report(c.Command, &api.ReservationList{Reservations: reservations, More: err != nil}, func(out io.Writer) {
 				Row(out, "RUN", "TENANT", "STATE", "AGE", "HOLDS", "WANTS", "WAITS FOR")
 				for _, r := range reservations {
 					Row(out, r.Run, r.Tenant, reservationState(r), age(r.SinceUnixNs),

@@ -13,8 +13,10 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // A roster indexes one configuration's tenants.
@@ -68,6 +70,8 @@ type caller struct {
 	older bool
 	// The caller is the durable queue.
 	isQueue bool
+	// The id of the history whose versions it means, if it said.
+	history string
 	// Set for a worker that asks to join, which is no tenant.
 	joinKey *api.JoinKey
 }
@@ -82,7 +86,10 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := g.authenticate(r)
 		if err == nil {
-			err = who.roster.checkReleases(r)
+			who.history, err = r.Header.Get(api.HistoryHeader), who.roster.checkReleases(r)
+		}
+		if err == nil && who.history != "" && who.position != nil {
+			_, err = g.historyOf(r.Context(), who)
 		}
 		if err == nil {
 			var calls *counted
@@ -210,6 +217,11 @@ func (c *caller) owner() string { return api.OwnerOf(c.tenant, c.operator) }
 
 // owns reports whether the caller may see a tenant's runs.
 func (c *caller) owns(tenant string) bool { return c.operator || tenant == c.tenant }
+
+// asking returns the caller with a request of some kind.
+func (c *caller) asking(kind summary.Kind) dispatch.Asker {
+	return dispatch.Asker{Owns: c.owns, Kind: kind}
+}
 
 // actAs returns the tenant that a request names, or else the caller's.
 func (c *caller) actAs(name string) (*api.Tenant, error) {

@@ -118,6 +118,7 @@ func (g *gateway) ListCampaigns(ctx context.Context, request *api.ListCampaignsR
 		list.Campaigns,
 		func(a, b *api.Campaign) int { return cmp.Compare(b.CreatedUnixNs, a.CreatedUnixNs) },
 	)
+	list.Omitted = uint32(max(len(list.Campaigns)-limits.ListedCampaigns, 0))
 	list.Campaigns = list.Campaigns[:min(len(list.Campaigns), limits.ListedCampaigns)]
 	return list, nil
 }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -117,7 +118,7 @@ func (e *execution) refuseUnlessQueued(ctx context.Context, refusal error) (*api
 	if _, listed := g.queue.Lookup(e.doubt.tenant, e.doubt.id); !listed {
 		return nil, refusal
 	}
-	switch end, _, err := g.findAnywhere(ctx, e.caller, e.doubt.id); {
+	switch end, err := g.findRepeated(ctx, e.caller, e.kind, e.doubt.id); {
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		return nil, refusal
 	case err != nil:
@@ -130,7 +131,7 @@ func (e *execution) refuseUnlessQueued(ctx context.Context, refusal error) (*api
 
 // settle returns the refusal if it is true. Otherwise it returns the end of the run that was accepted,
 // or nil if that is live and the caller does not wait.
-func (g *gateway) settle(ctx context.Context, who *caller, d *doubt, wait bool) (*pb.End, error) {
+func (g *gateway) settle(ctx context.Context, asker dispatch.Asker, d *doubt, wait bool) (*pb.End, error) {
 	if <-d.search.done; d.search.err != nil {
 		return nil, d.search.err
 	} else if !d.search.known[d.id] {
@@ -141,7 +142,7 @@ func (g *gateway) settle(ctx context.Context, who *caller, d *doubt, wait bool) 
 		return nil, unavailable("%s has too many repeated requests of the tenant %q", g.node.Name, d.tenant)
 	}
 	defer resends.leave()
-	end, accepted, err := g.Despite(ctx, d.tenant, d.id, who.owns, wait)
+	end, accepted, err := g.Despite(ctx, d.tenant, d.id, asker, wait)
 	if err == nil && !accepted {
 		err = d.refusal
 	}

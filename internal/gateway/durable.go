@@ -17,6 +17,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // Runs in the durable queue
@@ -158,26 +159,27 @@ func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResu
 	} else if !canQueue(spec) {
 		return nil, invalid("only a run with a command can be queued")
 	}
-	end, _, owner, err := g.AnyRun(ctx, tenant.Name, spec.Id)
+	kind := summary.KindOfSpec(spec)
+	end, live, owner, err := g.AnyRun(ctx, tenant.Name, spec.Id)
 	switch {
 	case err != nil:
 		return nil, err
 	case owner != "" && !who.owns(owner):
-		return g.queueTaken(ctx, who, spec.Id)
+		return g.queueTaken(ctx, who, kind, spec.Id)
 	case owner != "":
-		return &api.RunResult{Id: spec.Id, Receipt: end.GetReceipt()}, nil
+		return &api.RunResult{Id: spec.Id, Receipt: end.GetReceipt()}, who.asking(kind).Repeats(spec.Id, end.GetReceipt(), live)
 	}
 	if err = cmp.Or(g.checkQueueing(who, tenant, spec), who.refusal); err == nil {
 		_, err = g.askScheduler(ctx, tenant.Name, &pb.QueueCall{Call: &pb.QueueCall_Add{Add: spec}})
-	} else if _, _, lookup := g.findAnywhere(ctx, who, spec.Id); connect.CodeOf(lookup) != connect.CodeNotFound {
+	} else if _, lookup := g.findRepeated(ctx, who, kind, spec.Id); connect.CodeOf(lookup) != connect.CodeNotFound {
 		err = lookup // an id that has been accepted is never refused
 	}
 	return &api.RunResult{Id: spec.Id}, err
 }
 
 // queueTaken refuses an id that another tenant's run has, unless the caller's own run was queued under it too.
-func (g *gateway) queueTaken(ctx context.Context, who *caller, id string) (*api.RunResult, error) {
-	end, _, err := g.findAnywhere(ctx, who, id)
+func (g *gateway) queueTaken(ctx context.Context, who *caller, kind summary.Kind, id string) (*api.RunResult, error) {
+	end, err := g.findRepeated(ctx, who, kind, id)
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, dispatch.TakenError(id)
 	}
@@ -186,7 +188,7 @@ func (g *gateway) queueTaken(ctx context.Context, who *caller, id string) (*api.
 
 // joinTaken is queueTaken for a request that may wait for its receipt.
 func (e *execution) joinTaken(ctx context.Context) (*api.RunResult, error) {
-	result, err := e.gateway.queueTaken(ctx, e.caller, e.Request.Spec.Id)
+	result, err := e.gateway.queueTaken(ctx, e.caller, e.kind, e.Request.Spec.Id)
 	switch {
 	case err != nil:
 		return nil, err
@@ -245,6 +247,15 @@ func (g *gateway) findAnywhere(ctx context.Context, who *caller, id string) (*pb
 		return nil, live, err
 	}
 	return g.findRun(ctx, who, id) // it may have left the queue meanwhile
+}
+
+// findRepeated is findAnywhere for the run that a request of some kind repeats. The end is nil while that is live.
+func (g *gateway) findRepeated(ctx context.Context, who *caller, kind summary.Kind, id string) (*pb.End, error) {
+	end, live, err := g.findAnywhere(ctx, who, id)
+	if err != nil {
+		return nil, err
+	}
+	return end, who.asking(kind).Repeats(id, end.GetReceipt(), live)
 }
 
 // awaitAnywhere is AwaitEnd for a run that findAnywhere found.
@@ -335,11 +346,11 @@ func (e *execution) joinQueued(ctx context.Context) (*api.RunResult, error) {
 		return nil, err
 	}
 	live, err := g.findQueued(ctx, place, &pb.FindQueued{Run: id})
-	switch {
-	case live == nil:
+	if live == nil {
 		return nil, err
-	case !e.caller.owns(place.Tenant):
-		return nil, dispatch.TakenError(id)
+	}
+	if err := e.caller.asking(e.kind).Repeats(id, nil, live); err != nil {
+		return nil, err
 	}
 	return e.awaitQueued(ctx)
 }
@@ -353,6 +364,9 @@ func (e *execution) awaitQueued(ctx context.Context) (*api.RunResult, error) {
 	end, err := e.gateway.awaitAnywhere(ctx, e.caller, queued)
 	if err != nil {
 		return nil, afterAcceptance(err)
+	}
+	if err := e.caller.asking(e.kind).Repeats(id, end.Receipt, nil); err != nil { // another got in as this was being queued
+		return nil, err
 	}
 	return e.resultOfEnd(ctx, end)
 }

@@ -116,6 +116,9 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Respo
 		}
 		return list.Next != "", nil
 	})
+	if horizon := who.position.GetHorizon(); list.Next == "" && reached >= filter.request.SinceUnixNs && horizon > 1 {
+		list.KeptFrom = horizon
+	}
 	for _, end := range found {
 		list.Ended = append(list.Ended, end.Receipt)
 	}

@@ -13,8 +13,10 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/gateway/historyid"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 func failure(code connect.Code, format string, arguments ...any) *connect.Error {
@@ -69,9 +71,13 @@ func public(err error) *connect.Error {
 		return answer
 	}
 	code := connect.CodeInternal
-	switch _, taken := errors.AsType[dispatch.TakenError](err); {
-	case taken:
+	switch {
+	case errors.As(err, new(dispatch.TakenError)), errors.As(err, new(summary.UsedError)):
 		code = connect.CodeAlreadyExists
+	case errors.As(err, new(historyid.ChangedError)):
+		answer := failure(connect.CodeFailedPrecondition, "%v", err)
+		answer.Meta().Set(api.HistoryHeader, "changed")
+		return answer
 	case errors.Is(err, dispatch.ErrNoReceipt):
 		code = connect.CodeNotFound
 	case errors.Is(err, limits.ErrExceeded), errors.Is(err, limits.ErrBadPath):

@@ -20,6 +20,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/gateway/dashboard"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/gateway/historyid"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -47,9 +48,11 @@ type gateway struct {
 	ready   atomic.Bool
 	usage   usage
 	pins    pins
-	polls   pollPacer
-	queue   *queue.Service
-	hearing hearing
+	// See historyOf.
+	historyID historyid.Keeper
+	polls     pollPacer
+	queue     *queue.Service
+	hearing   hearing
 
 	self        atomic.Pointer[pb.Node]           // as the leader knows it
 	storesReach atomic.Int32                      // a storeclient.Reach

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -88,11 +89,32 @@ func (p *commitPage) full() bool {
 		p.seen > 0 && !p.deadline.IsZero() && time.Now().After(p.deadline)
 }
 
-func (p *commitPage) list() *api.CommitList {
+func (p *commitPage) setHistory(id string) {
+	p.History = id
+	for _, commit := range p.Commits {
+		commit.History = id
+	}
+}
+
+func (p *commitPage) list(history string, horizon uint64) *api.CommitList {
 	if p.ended || p.Next <= p.request.After {
 		p.Next = 0
 	}
+	if p.setHistory(history); p.Next == 0 && !p.ended && horizon > 0 && horizon-1 > p.request.After {
+		p.KeptFrom = horizon
+	}
 	return &p.CommitList
+}
+
+func (g *gateway) GetHistory(ctx context.Context, _ *api.Empty) (*api.History, error) {
+	return g.historyOf(ctx, callerOf(ctx))
+}
+
+// historyOf fails if the caller has named another.
+func (g *gateway) historyOf(ctx context.Context, who *caller) (*api.History, error) {
+	return patiently(ctx, func(ctx context.Context) (*api.History, error) {
+		return g.historyID.Of(ctx, pki.ClusterOf(who.token), g.stores.At(who.tenant, who.position.Head), who.history)
+	})
 }
 
 func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.CommitList, error) {
@@ -111,6 +133,10 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 		if _, err := v.caller.actAs(request.Tenant); err != nil {
 			return nil, err
 		}
+	}
+	history, err := g.historyOf(ctx, v.caller)
+	if err != nil {
+		return nil, err
 	}
 	page := &commitPage{request: request}
 	if err := page.makeRoom(ctx); err != nil {
@@ -133,7 +159,7 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 		}
 		if !wasDir {
 			if err := g.logFile(ctx, v, path, page); err != nil || page.seen > 0 {
-				return page.list(), unlessCollected(err)
+				return page.list(history.Id, v.caller.position.GetHorizon()), unlessCollected(err)
 			}
 		}
 	}
@@ -142,7 +168,7 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 	} else {
 		page, err = g.logDirectory(ctx, v, path, page)
 	}
-	return page.list(), unlessCollected(err)
+	return page.list(history.Id, v.caller.position.GetHorizon()), unlessCollected(err)
 }
 
 // logFile follows one file's own versions, so its cost depends neither on other commits nor on the size of these.

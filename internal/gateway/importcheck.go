@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // Imports that need a check
@@ -181,7 +182,7 @@ func (g *gateway) importOnWorker(
 		return nil, err
 	}
 	spec.Apply = &api.Apply{Imported: encoded} // which no client may send
-	e.Request.Operator = early.rules.Operator
+	e.Request.Operator, e.kind = early.rules.Operator, summary.KindOfSpec(spec)
 	ended, err := e.run(ctx)
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ func (g *gateway) Exec(ctx context.Context, request *api.ExecRequest) (*api.Bran
 	if slices.ContainsFunc(request.Command, hasNUL) {
 		return nil, invalid("a command cannot hold a NUL byte")
 	}
-	if err := cmp.Or(checkCall(request.Call), limits.Check("a command's size", int64(request.SizeVT()), limits.SpecSize)); err != nil {
+	if err := cmp.Or(checkFileCall(request), checkCall(request.Call), limits.Check("a command's size", int64(request.SizeVT()), limits.SpecSize)); err != nil {
 		return nil, err
 	}
 	return g.drive(ctx, &pb.Drive{Run: request.Id, Call: &pb.Drive_Exec{Exec: request}})
@@ -67,6 +67,20 @@ func (g *gateway) Extend(ctx context.Context, request *api.ExtendRequest) (*api.
 		return nil, err
 	}
 	return g.drive(ctx, &pb.Drive{Run: request.Id, Call: &pb.Drive_Extend{Extend: request}})
+}
+
+func checkFileCall(request *api.ExecRequest) error {
+	quoted := cmp.Or(request.ReadFile, request.WriteFile)
+	if quoted == "" {
+		return nil
+	} else if len(request.Command) > 0 || request.ReadFile != "" && request.WriteFile != "" {
+		return invalid("give only one of command, read_file and write_file")
+	}
+	path, err := api.UnquotePath(quoted)
+	if err != nil {
+		return invalid("%v", err)
+	}
+	return limits.CheckPath(path)
 }
 
 func checkCall(call string) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/verify"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 func (g *gateway) GetPolicy(ctx context.Context, _ *api.Empty) (*api.Policy, error) {
@@ -27,7 +28,7 @@ func (g *gateway) SetPolicy(ctx context.Context, request *api.SetPolicyRequest) 
 	if err != nil {
 		return nil, err
 	}
-	own := ownRequest{tenant: who.tenant, id: id, summary: "policy set", message: "Set the merge policy", operators: true}
+	own := ownRequest{tenant: who.tenant, id: id, summary: summary.PolicySet, message: "Set the merge policy", operators: true}
 	return g.execute(ctx, who, own, func(run *ownRun) error {
 		response, err := run.submit(&pb.Commit{Policy: &request.Text}, nil)
 		if err != nil {

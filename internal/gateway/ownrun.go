@@ -16,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // ownRunLimit ends an import whose client has stalled. Each chunk starts it anew.
@@ -92,7 +93,9 @@ func (g *gateway) begin(ctx context.Context, who *caller, request ownRequest) (r
 	}
 	run, receipt, err := g.accept(who, request)
 	if _, isRefusal := errors.AsType[refused](err); isRefusal {
-		receipt, err = g.receiptDespite(ctx, err, who, request.tenant, request.id)
+		var end *pb.End
+		end, err = g.settle(ctx, who.asking(summary.KindOf(request.summary)), g.doubt(request.tenant, request.id, err), true)
+		receipt = end.GetReceipt()
 	}
 	return run, receipt, err
 }
@@ -124,9 +127,9 @@ func (r *ownRun) finish(err error) (*api.Receipt, error) {
 	return over.receipt, nil
 }
 
-// receiptDespite returns the receipt of an earlier run with the id, or else the refusal.
+// receiptDespite returns the receipt of an earlier import with the id, or else the refusal.
 func (g *gateway) receiptDespite(ctx context.Context, refusal error, who *caller, tenant, id string) (*api.Receipt, error) {
-	end, err := g.settle(ctx, who, g.doubt(tenant, id, refusal), true)
+	end, err := g.settle(ctx, who.asking(summary.KindOf(summary.Import)), g.doubt(tenant, id, refusal), true)
 	return end.GetReceipt(), err
 }
 
@@ -179,7 +182,7 @@ func (g *gateway) accept(who *caller, request ownRequest) (*ownRun, *api.Receipt
 	case pb.Response_FENCED:
 		return nil, nil, unavailable("%s has lost its lease", g.node.Name)
 	}
-	end, found, err := g.Despite(lease, tenant, id, who.owns, true)
+	end, found, err := g.Despite(lease, tenant, id, who.asking(summary.KindOf(request.summary)), true)
 	if err == nil && !found {
 		err = unavailable("%s cannot find the earlier run %s", g.node.Name, id)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
-	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
@@ -202,11 +201,15 @@ func (p queuePorts) Find(ctx context.Context, tenant string, ids []string) ([]qu
 	for i, id := range known {
 		reads.Go(func() error {
 			end, _, err := p.g.StoredEnd(tenant, id, 0) // most have ended, and that spares the leader
+			var live *api.LiveRun
 			owner := end.GetReceipt().Owner()
 			if end == nil && err == nil {
-				end, _, owner, err = p.g.AnyRun(ctx, tenant, id)
+				end, live, owner, err = p.g.AnyRun(ctx, tenant, id)
 			}
 			found[i] = queue.Found{ID: id, Owner: owner, Receipt: end.GetReceipt(), Head: end.GetHead()}
+			if owner != "" {
+				found[i].Kind = summary.KindOfRun(end.GetReceipt(), live)
+			}
 			return err
 		})
 	}
@@ -246,7 +249,7 @@ func (p queuePorts) End(ctx context.Context, spec *api.RunSpec, ending *api.Rece
 	if end == nil {
 		verdict, _, err := g.acceptForQueue(spec.Tenant, &pb.Accept{
 			Run: spec.Id, Summary: summary.Of(spec, g.currentRoster().tenants[spec.Tenant]),
-			AbsentAtIndex: absentAt, Killed: true, Ending: ending,
+			AbsentAtIndex: absentAt, Killed: true, Ending: ending, DryRun: spec.DryRun,
 		})
 		if err != nil || verdict.Receipt != nil {
 			return verdict.GetReceipt(), forQueue(err)
@@ -255,11 +258,12 @@ func (p queuePorts) End(ctx context.Context, spec *api.RunSpec, ending *api.Rece
 			return nil, err
 		}
 	}
-	switch owner := cmp.Or(live.Owner(), end.GetReceipt().Owner()); {
-	case owner == "":
+	if end == nil && live == nil {
 		return nil, unavailable("%s cannot find the run %s", g.node.Name, spec.Id)
-	case owner != spec.Tenant:
-		return nil, public(dispatch.TakenError(spec.Id))
+	}
+	switch err = (&caller{tenant: spec.Tenant}).asking(summary.KindOfSpec(spec)).Repeats(spec.Id, end.GetReceipt(), live); {
+	case err != nil:
+		return nil, public(err)
 	case live != nil && ending.Outcome == api.Killed:
 		return g.killLive(ctx, live)
 	case live != nil:

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	defaultListLimit = 100
+	defaultListLimit = api.DefaultListLimit
 	maxListedRuns    = 100_000
 	// liveRunBytes is about what one takes in a list.
 	liveRunBytes = 256
@@ -67,7 +67,7 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		// A run only moves from queued to live to ended, so looking in that order misses none. Where it was seen last counts.
 		wanted := uint32(maxListedRuns)
 		if request.LostOn == "" {
-			wanted = uint32(filter.limit)
+			wanted = uint32(filter.limit) + 1 // which shows that there are more
 		}
 		if err := makeRoom(ctx, uint64(wanted)*liveRunBytes); err != nil {
 			return nil, err
@@ -92,9 +92,11 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		later[run.Id] = true
 		return seen || !who.owns(run.Owner()) || isBookkeeping(run.Summary)
 	}
+	list.MoreLive = len(inspected.Runs) >= min(filter.limit+1, maxListedRuns) && request.LostOn == "" // even if some are hidden
 	list.Live = slices.DeleteFunc(inspected.Runs, func(run *api.LiveRun) bool { return seenLater(run) || !filter.lost(run.Conflicts) })
-	list.Live = list.Live[:min(len(list.Live), filter.limit)]
 	list.Queued = slices.DeleteFunc(list.Queued, seenLater)
+	list.MoreLive = list.MoreLive || max(len(list.Live), len(list.Queued)) > filter.limit
+	list.Live = list.Live[:min(len(list.Live), filter.limit)]
 	slices.SortStableFunc(list.Queued, func(a, b *api.LiveRun) int { return cmp.Compare(a.AcceptedUnixNs, b.AcceptedUnixNs) })
 	list.Queued = list.Queued[:min(len(list.Queued), filter.limit)]
 	return list, err
@@ -123,7 +125,7 @@ func (g *gateway) ListReservations(ctx context.Context, _ *api.Empty) (*api.Rese
 			}
 		}
 	}
-	return &api.ReservationList{Reservations: inspected.Reservations}, nil
+	return &api.ReservationList{Reservations: inspected.Reservations, More: len(inspected.Reservations) >= maxListedRuns}, nil
 }
 
 // isBookkeeping tells from a run's summary whether lists of runs leave it out.

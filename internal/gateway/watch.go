@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/gateway/historyid"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
@@ -25,8 +26,15 @@ func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *
 		return err
 	}
 	who, after := v.caller, v.Version
+	history, err := g.historyOf(ctx, who)
+	if err != nil {
+		return err
+	} else if history.Restored && who.history == "" && request.GetAfter() > 0 {
+		return historyid.ChangedError{Now: history.Id}
+	}
 	for page := (&commitPage{}); ; {
 		page.Next = after
+		page.setHistory(history.Id)
 		if err := accountOf(ctx).holdAnswer(page.bytes); err != nil {
 			return err
 		} else if err := stream.Send(&page.CommitList); err != nil {
@@ -43,6 +51,11 @@ func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *
 		}
 		if page, err = g.commitsAfter(ctx, who, after, path); err != nil {
 			return err
+		}
+		if after == 0 { // the first commit may be a restore's
+			if history, err = g.historyOf(ctx, who); err != nil {
+				return err
+			}
 		}
 		after = page.Next
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // gatewayPatience is how long a gateway waits for the rest of the cluster.
@@ -68,7 +69,7 @@ func (n *gatewayNode) resolve(
 	if err != nil {
 		return nil, err
 	} else if len(known) > 0 {
-		if end, accepted, err := run.Despite(forever, spec.Tenant, spec.Id, n.Owns, true); accepted || err != nil {
+		if end, accepted, err := run.Despite(forever, spec.Tenant, spec.Id, dispatch.Asker{Owns: n.Owns, Kind: summary.KindOfSpec(spec)}, true); accepted || err != nil {
 			return &api.RunResult{Receipt: end.GetReceipt()}, err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // queuePorts implements queue.Cluster for one life of a gateway.
@@ -143,12 +144,13 @@ func (p queuePorts) Commit(tenant string, _ bool, prepare func(fork uint64) (*pb
 func (p queuePorts) Find(ctx context.Context, tenant string, ids []string) (found []queue.Found, err error) {
 	known, err := p.Recall(ctx, tenant, ids)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(known))) {
-		end, _, owner, err := p.AnyRun(ctx, tenant, id)
+		end, live, owner, err := p.AnyRun(ctx, tenant, id)
 		if err != nil {
 			return nil, err
 		}
 		if owner != "" {
-			found = append(found, p.sim.Bug.found(queue.Found{ID: id, Owner: owner, Receipt: end.GetReceipt(), Head: end.GetHead()}))
+			kind := summary.KindOfRun(end.GetReceipt(), live)
+			found = append(found, p.sim.Bug.found(queue.Found{ID: id, Owner: owner, Kind: kind, Receipt: end.GetReceipt(), Head: end.GetHead()}))
 		}
 		if owner != "" && end == nil {
 			p.sim.Events[QueuedRunWasLive]++
@@ -189,7 +191,7 @@ func (p queuePorts) Run(ctx context.Context, start queue.Start) (*api.Receipt, e
 }
 
 func (p queuePorts) End(ctx context.Context, spec *api.RunSpec, ending *api.Receipt) (*api.Receipt, error) {
-	verdict, err := p.accept(p.link.lease, spec.Tenant, &pb.Accept{Run: spec.Id, Killed: true, Ending: ending})
+	verdict, err := p.accept(p.link.lease, spec.Tenant, &pb.Accept{Run: spec.Id, Killed: true, Ending: ending, DryRun: spec.DryRun})
 	if err != nil || verdict.Receipt != nil {
 		return verdict.GetReceipt(), err
 	}

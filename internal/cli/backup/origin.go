@@ -14,6 +14,8 @@ import (
 const (
 	restoreSubject = "Restore the backup of version %d"
 	originTrailer  = "Restored-From: %d %s"
+	// The context key has this too, so that no two restores begin the same history. See package historyid.
+	restoreTrailer = "\nRestore: %s"
 )
 
 // An Origin is a cluster whose commits up to a version this workspace has, through one restore or several.

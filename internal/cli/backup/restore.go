@@ -3,6 +3,7 @@ package backup
 import (
 	"archive/tar"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -171,7 +172,7 @@ func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error
 	// Of two restores at once, one finds that the other has written the origins.
 	header := &api.ImportHeader{
 		Message: b.message(), Restore: true, Base: new(uint64(0)), ContextReads: []string{access.Origins},
-		Context: append([]*api.ContextEntry{{Key: access.Origins, Value: []byte(b.message())}}, b.submodules...),
+		Context: append([]*api.ContextEntry{{Key: access.Origins, Value: []byte(b.message() + fmt.Sprintf(restoreTrailer, rand.Text()))}}, b.submodules...),
 	}
 	result, err := cluster.Import(ctx, header, func(yield func(client.File, error) bool) {
 		err := b.each(func(header *tar.Header, content io.Reader) error {

@@ -3,12 +3,14 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 )
 
 // shownCampaigns is how many of the newest the list has.
@@ -17,6 +19,8 @@ const shownCampaigns = 200
 type campaignsPage struct {
 	Campaigns []*api.Campaign
 	Older     int
+	// Incomplete is set if even the command lacks some.
+	Incomplete string
 }
 
 func campaignsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
@@ -24,7 +28,11 @@ func campaignsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	defer cancel()
 	all, err := v.cluster.Campaigns(ctx, "")
 	shown := min(len(all), shownCampaigns)
-	return &campaignsPage{all[:shown], len(all) - shown}, err
+	page := &campaignsPage{Campaigns: all[:shown], Older: len(all) - shown}
+	if errors.Is(err, client.ErrIncomplete) {
+		page.Incomplete, err = err.Error(), nil
+	}
+	return page, err
 }
 
 type campaignPage struct {

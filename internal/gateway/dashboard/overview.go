@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -33,6 +34,8 @@ type overview struct {
 	Recent       part[*recent]
 	Reservations part[[]*api.Reservation]
 	Links        runLinks
+
+	MoreReservations bool
 }
 
 type part[T any] struct {
@@ -106,8 +109,12 @@ func overviewOf(r *http.Request, v *viewer, caller *api.Caller) (any, error) {
 	parts.Go(func() { page.Recent.set(recentOf(ctx, v, int(skipped))) })
 	parts.Go(func() {
 		reservations, err := v.cluster.Reservations(ctx)
+		if errors.Is(err, client.ErrIncomplete) { // the page shows fewer still
+			err = nil
+		}
 		reservations = slices.DeleteFunc(reservations, func(r *api.Reservation) bool { return !caller.Operator && r.Tenant != caller.Tenant })
 		page.Reservations.set(first(reservations), err)
+		page.MoreReservations = len(reservations) > rowsShown
 		var awaited []string
 		for _, reservation := range page.Reservations.Value {
 			awaited = append(awaited, reservation.WaitsFor...)
@@ -120,7 +127,7 @@ func overviewOf(r *http.Request, v *viewer, caller *api.Caller) (any, error) {
 
 func recentOf(ctx context.Context, v *viewer, skipped int) (*recent, error) {
 	since := time.Now().Add(-recentSpan).UnixNano()
-	runs, err := v.cluster.Runs(ctx, &api.ListRunsRequest{Limit: recentRuns, SinceUnixNs: since, StartedOnly: true})
+	runs, err := v.cluster.RunsPage(ctx, &api.ListRunsRequest{Limit: recentRuns, SinceUnixNs: since, StartedOnly: true})
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func runOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	id := strings.TrimSpace(r.FormValue("id"))
 	state, err := v.cluster.GetRun(ctx, id, false)
 	if errors.Is(err, client.ErrNotFound) {
-		runs, _ := v.cluster.Runs(ctx, &api.ListRunsRequest{LiveOnly: true, Limit: recentRuns}) // if that fails, the first answer stands
+		runs, _ := v.cluster.RunsPage(ctx, &api.ListRunsRequest{LiveOnly: true, Limit: recentRuns}) // if that fails, the first answer stands
 		if i := slices.IndexFunc(runs.GetQueued(), func(run *api.LiveRun) bool { return run.Id == id }); i >= 0 {
 			return &runPage{ID: id, Live: runs.Queued[i]}, nil
 		}

@@ -25,8 +25,10 @@ type runsPage struct {
 
 	Problem       string
 	QueuedOmitted bool
-	Live          []*api.LiveRun
-	Ended         []*api.Receipt
+	// Short says that the search for ended runs stopped before the page was full.
+	Short bool
+	Live  []*api.LiveRun
+	Ended []*api.Receipt
 	// Links. First is empty on the first page.
 	First, MoreLive, Older string
 }
@@ -49,7 +51,7 @@ func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*patience)
 	defer cancel()
-	runs, err := v.cluster.Runs(ctx, request)
+	runs, err := v.cluster.RunsPage(ctx, request)
 	if page.Tenants, page.KeepVersions = status.Tenants, status.KeepVersions; errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 		page.Problem = problem(client.ErrUnavailable) // and the filters stay
 		return page, nil
@@ -68,13 +70,14 @@ func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	page.Live, page.Ended = live[:min(len(live), pageRows)], runs.Ended
 	if !request.LiveOnly && len(live) == pageRows { // the limit may have cut it
 		request.LiveOnly, request.Limit = true, pageRows+1
-		more, _ := v.cluster.Runs(ctx, request) // without it there is no link
+		more, _ := v.cluster.RunsPage(ctx, request) // without it there is no link
 		live = slices.Concat(more.GetLive(), more.GetQueued())
 	}
 	if page.QueuedOmitted = runs.QueuedOmitted; len(live) > pageRows {
 		page.MoreLive = link("live", "skip", strconv.FormatUint(skipped+pageRows, 10))
 	}
 	if runs.Next != "" {
+		page.Short = len(runs.Ended) < pageRows
 		page.Older = link(page.State, "after", runs.Next)
 	}
 	if skipped > 0 || request.After != "" {

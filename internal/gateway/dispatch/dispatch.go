@@ -6,11 +6,14 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // maxPlacements bounds how often one request is sent to a worker.
@@ -24,6 +27,22 @@ type TakenError string
 
 func (id TakenError) Error() string {
 	return fmt.Sprintf("the id %q belongs to another tenant's run", string(id))
+}
+
+// An Asker is a request, as far as that decides whether an earlier run with its id answers it.
+type Asker struct {
+	// Owns reports whether the caller may see a tenant's runs.
+	Owns func(tenant string) bool
+	Kind summary.Kind
+}
+
+// Repeats returns an error unless the request may be answered with a run that has a receipt, or else is live.
+// Every answer that a request did not start itself passes here.
+func (a Asker) Repeats(id string, receipt *api.Receipt, live *api.LiveRun) error {
+	if !a.Owns(cmp.Or(receipt.Owner(), live.Owner())) {
+		return TakenError(id)
+	}
+	return a.Kind.Repeats(id, summary.KindOfRun(receipt, live))
 }
 
 // Sender is the rest of one request's world.
@@ -60,15 +79,16 @@ type Answer struct {
 func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 	spec := r.Request.Spec
 	r.Request.Digest = Digest(&r.Request)
-	index := r.Index
+	index, asker := r.Index, Asker{r.Sender.Owns, summary.KindOfSpec(spec)}
 	for placement := range maxPlacements {
 		end, absentAt, err := r.StoredEnd(spec.Tenant, spec.Id, index)
 		switch {
 		case err != nil:
 			return Answer{}, err
-		case end != nil && !r.Sender.Owns(end.Receipt.Owner()):
-			return Answer{}, TakenError(spec.Id)
 		case end != nil:
+			if err := asker.Repeats(spec.Id, end.Receipt, nil); err != nil {
+				return Answer{}, err
+			}
 			return Answer{End: end}, nil
 		}
 		r.Request.AbsentAtIndex = absentAt
@@ -92,8 +112,8 @@ func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 		}
 		live, position, err := r.LiveRun(ctx, spec.Tenant, spec.Id, false)
 		if err == nil && live != nil {
-			if !r.Sender.Owns(live.Owner()) {
-				return Answer{}, TakenError(spec.Id)
+			if err := asker.Repeats(spec.Id, nil, live); err != nil {
+				return Answer{}, err
 			}
 			if r.SeenLive = true; r.Request.Detach {
 				return Answer{}, nil

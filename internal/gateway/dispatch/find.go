@@ -98,14 +98,15 @@ func (f Finder) Recall(ctx context.Context, tenant string, ids []string) ([]stri
 }
 
 // Despite reports whether a refused id was accepted, and if so returns the run's end. That is nil if it is live and the caller does not wait.
-func (f Finder) Despite(ctx context.Context, tenant, id string, owns func(tenant string) bool, wait bool) (end *pb.End, accepted bool, err error) {
+func (f Finder) Despite(ctx context.Context, tenant, id string, asker Asker, wait bool) (end *pb.End, accepted bool, err error) {
 	end, live, owner, err := f.AnyRun(ctx, tenant, id)
-	switch {
-	case err != nil || owner == "":
+	if err != nil || owner == "" {
 		return nil, false, err
-	case !owns(owner):
-		return nil, true, TakenError(id)
-	case live != nil && wait:
+	}
+	if err := asker.Repeats(id, end.GetReceipt(), live); err != nil {
+		return nil, true, err
+	}
+	if live != nil && wait {
 		end, err = f.AwaitEnd(ctx, live)
 	}
 	return end, true, err

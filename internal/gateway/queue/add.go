@@ -20,6 +20,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 const (
@@ -90,7 +91,7 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 	}
 	defer releaseIDs()
 	result := &api.StartCampaignResult{Added: uint32(len(plan.Lines))}
-	if result.AlreadyRun, err = t.checkIDs(plan.Lines); err != nil {
+	if result.AlreadyRun, err = t.checkIDs(plan.Lines, summary.KindOfCommand(request.Defaults.GetDryRun())); err != nil {
 		return nil, err
 	}
 	if created || changesLimit || len(plan.Lines) > 0 {
@@ -140,8 +141,8 @@ func checkSize(size int) error {
 	return limits.Check("the size of a queued run's command, environment and input", int64(size), limits.QueuedSpecSize)
 }
 
-// checkIDs refuses an id that is another tenant's, or is queued elsewhere. It counts the tenant's own earlier runs.
-func (t *scheduler) checkIDs(lines []schedule.Line) (earlier uint32, err error) {
+// checkIDs refuses an id that is another tenant's or another kind's, or is queued elsewhere. It counts the tenant's own earlier runs.
+func (t *scheduler) checkIDs(lines []schedule.Line, kind summary.Kind) (earlier uint32, err error) {
 	refuse := func(line schedule.Line, why string) error {
 		return failure(connect.CodeAlreadyExists, "line %d: the id %q %s", line.Number, line.ID, why)
 	}
@@ -165,6 +166,8 @@ func (t *scheduler) checkIDs(lines []schedule.Line) (earlier uint32, err error) 
 		for _, run := range found {
 			if run.Owner != t.tenant {
 				return 0, refuse(some[slices.Index(ids, run.ID)], "belongs to another tenant's run")
+			} else if kind.Repeats(run.ID, run.Kind) != nil {
+				return 0, refuse(some[slices.Index(ids, run.ID)], fmt.Sprintf("was used for another kind of request (%v)", run.Kind))
 			}
 		}
 		earlier += uint32(len(found))
@@ -327,13 +330,14 @@ func (t *scheduler) storeBatches(c *campaign, batches []schedule.Batch, runs int
 // An addition is a single run that waits to be stored.
 type addition struct {
 	line schedule.Line
+	kind summary.Kind
 	done bool // guarded by the singles' editLock, like err
 	err  error
 }
 
 // add queues a single run. Whoever has the editLock stores all that wait, in one commit.
 func (t *scheduler) add(spec *api.RunSpec, unhurried bool) error {
-	a := &addition{line: schedule.Line{ID: spec.Id}}
+	a := &addition{line: schedule.Line{ID: spec.Id}, kind: summary.KindOfSpec(spec)}
 	spec.Id, spec.Tenant = "", ""
 	a.line.Spec, _ = spec.MarshalVT() // it has no field that can fail
 	if err := checkSize(len(a.line.Spec)); err != nil {
@@ -375,7 +379,7 @@ func (t *scheduler) addWaiting() {
 	defer release()
 	var lines []schedule.Line
 	var stored []*addition
-	seen := map[string]bool{}
+	seen := map[string]*addition{}
 	for _, a := range group {
 		a.done = true
 		place, queued := t.queuedIn(a.line.ID)
@@ -383,10 +387,13 @@ func (t *scheduler) addWaiting() {
 		case queued && place.Tenant != t.tenant:
 			a.err = failure(connect.CodeAlreadyExists, "the id %q belongs to another tenant's run", a.line.ID)
 		case queued:
-		case seen[a.line.ID]:
-			stored = append(stored, a)
+			a.err = t.checkRepeats(a, place)
+		case seen[a.line.ID] != nil:
+			if a.err = a.repeats(seen[a.line.ID].kind); a.err == nil {
+				stored = append(stored, a)
+			}
 		default:
-			lines, stored, seen[a.line.ID] = append(lines, a.line), append(stored, a), true
+			lines, stored, seen[a.line.ID] = append(lines, a.line), append(stored, a), a
 		}
 	}
 	if len(lines) > 0 {
@@ -395,6 +402,26 @@ func (t *scheduler) addWaiting() {
 			a.err = err
 		}
 	}
+}
+
+func (a *addition) repeats(earlier summary.Kind) error {
+	if err := a.kind.Repeats(a.line.ID, earlier); err != nil {
+		return failure(connect.CodeAlreadyExists, "%w", err)
+	}
+	return nil
+}
+
+// checkRepeats refuses an addition whose id is that of a queued run of another kind.
+func (t *scheduler) checkRepeats(a *addition, place Place) error {
+	c, run, pending := t.pending(place.Campaign, a.line.ID)
+	if !pending {
+		return fmt.Errorf("run %s has just ended", a.line.ID) // the next try finds its receipt
+	}
+	spec, err := t.spec(c, run)
+	if err != nil {
+		return err
+	}
+	return a.repeats(summary.KindOfSpec(spec))
 }
 
 func (t *scheduler) addSingles(lines []schedule.Line) error {

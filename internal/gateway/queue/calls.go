@@ -165,7 +165,7 @@ func (t *scheduler) describe(c *campaign, run schedule.Run) (*api.LiveRun, error
 		return nil, err
 	}
 	tenant, _ := t.cluster.Tenant(t.tenant)
-	described := &api.LiveRun{Id: run.ID, Tenant: t.tenant, Summary: summary.Of(spec, tenant), State: api.StateQueued}
+	described := &api.LiveRun{Id: run.ID, Tenant: t.tenant, Summary: summary.Of(spec, tenant), State: api.StateQueued, DryRun: new(spec.DryRun)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	described.AcceptedUnixNs = c.QueuedAt(run)

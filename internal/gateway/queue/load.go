@@ -6,6 +6,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // idsPerFind bounds what one call asks of the leader and the stores.
@@ -96,7 +97,7 @@ func (t *scheduler) step(s *scan) (bool, error) {
 	for _, f := range found {
 		run, pending := s.campaign.Find(f.ID)
 		switch {
-		case !pending || f.Owner != t.tenant:
+		case !pending || f.Owner != t.tenant || !mayBeOf(s.campaign, f):
 		case f.Receipt != nil:
 			t.settle(s.campaign, run, f.Receipt)
 		case s.campaign.Adopt(run):
@@ -104,6 +105,13 @@ func (t *scheduler) step(s *scan) (bool, error) {
 		}
 	}
 	return len(found) > 0, nil
+}
+
+// mayBeOf reports whether a run is of the kind that a campaign has under its id. If not, starting that one finds the id taken.
+func mayBeOf(c *campaign, found Found) bool {
+	_, mayBeDry := c.MayBeDry(schedule.FirstID(found.ID))
+	is := func(dry bool) bool { return summary.KindOfCommand(dry).Repeats(found.ID, found.Kind) == nil }
+	return is(false) || mayBeDry && is(true)
 }
 
 func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campaign, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 const (
@@ -55,6 +56,7 @@ type Cluster interface {
 // Found is a run that the cluster has accepted. It has no receipt while it is live.
 type Found struct {
 	ID, Owner string
+	Kind      summary.Kind
 	Receipt   *api.Receipt
 	// Head is the version at which it ended.
 	Head uint64

@@ -18,6 +18,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // A fakeCluster has every gateway believe that it schedules, as one does that was paused or cut off.
@@ -136,7 +137,7 @@ func (f *fakeCluster) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit,
 func (f *fakeCluster) Find(_ context.Context, tenant string, ids []string) (found []Found, _ error) {
 	for _, id := range ids {
 		if receipt := f.receipt(id); receipt != nil {
-			found = append(found, Found{ID: id, Owner: tenant, Receipt: receipt})
+			found = append(found, Found{ID: id, Owner: tenant, Kind: summary.KindOfRun(receipt, nil), Receipt: receipt})
 		}
 	}
 	return found, nil

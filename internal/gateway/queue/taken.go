@@ -31,6 +31,6 @@ func (t *scheduler) endTaken(ctx context.Context, spec *api.RunSpec) (*api.Recei
 }
 
 func takenEnding(id string) *api.Receipt {
-	detail := fmt.Sprintf("Another tenant took the id %q as this run was being queued. Queue it under another.", id)
+	detail := fmt.Sprintf("Another run took the id %q as this run was being queued. Queue it under another.", id)
 	return &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonIDTaken, Detail: detail}
 }

@@ -8,6 +8,7 @@ import (
 	"path"
 
 	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
+	"github.com/branchyard/branchyard/internal/worker/sandbox/filecall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/gitshim"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
@@ -19,6 +20,8 @@ func init() {
 		os.Exit(searchshim.Main(program, os.Args[1:]))
 	case gitshim.StandsInFor(program):
 		os.Exit(gitshim.Main(program, os.Args[1:]))
+	case len(os.Args) == 5 && os.Args[1] == filecall.Command:
+		os.Exit(filecall.Main(os.Args[1:]))
 	case len(os.Args) == 2 && os.Args[1] == supervisor.Command:
 		os.Exit(supervisor.Main())
 	}

@@ -57,7 +57,9 @@ func (rm *runManager) fillReceipt(r *run, receipt *api.Receipt) {
 	if receipt.LostWorkers = r.Losses; receipt.Reason == api.ReasonWorkerLost && !r.orphaned {
 		receipt.LostWorkers++ // the loss that ends it
 	}
-	receipt.NeverStarted = r.unstarted
+	if receipt.NeverStarted, receipt.DryRun = r.unstarted, nil; receipt.Outcome != api.Committed {
+		receipt.DryRun = new(r.DryRun)
+	}
 	receipt.Operators, receipt.Interruptions = r.Operators, r.began.GetInterruptions()
 	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, rm.now.UnixNano())
 }

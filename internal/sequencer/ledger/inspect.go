@@ -61,7 +61,7 @@ func describe(r *run) *api.LiveRun {
 	live := &api.LiveRun{
 		Id: r.Run, Tenant: r.Tenant, Summary: r.Summary, Worker: r.Node, AcceptedUnixNs: r.UnixNs,
 		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts, LostWorker: r.LostWorker, Operators: r.Operators,
-		LostWorkers: r.Losses,
+		LostWorkers: r.Losses, DryRun: new(r.DryRun),
 	}
 	switch {
 	case r.orphaned:

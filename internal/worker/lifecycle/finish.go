@@ -50,6 +50,7 @@ func (r *Run) sendFinish(e *ending) error {
 	}
 	receipt.Detail, receipt.Conflicts = summary.Shorten(r.Output.secrets.Mask(detail), detailLength), e.conflicts
 	output, uploads, err := r.outputBody(nil, nil)
+	receipt.OutputMasked = r.Output.secrets.hidInOutput()
 	finish := &pb.Finish{Receipt: receipt, Output: output, OutputLost: err != nil, LostRace: e.lostRace}
 	finish.KeptChanges, uploads = r.runBody(uploads, kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}

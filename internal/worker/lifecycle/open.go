@@ -123,8 +123,9 @@ func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {
 }
 
 // Masking returns a writer that hides the tenant's secrets. Closing it lets out what it has held back.
-func (o *Open) Masking(to io.Writer) io.WriteCloser {
-	return &masking{secrets: o.session.Output.secrets, to: to}
+// It calls masked before it passes on text in which it has hidden one.
+func (o *Open) Masking(to io.Writer, masked func()) io.WriteCloser {
+	return &masking{secrets: o.session.Output.secrets, to: to, masked: masked}
 }
 
 // Secrets returns the tenant's, as variables for a command that starts now.

@@ -105,11 +105,6 @@ func (s stream) Write(p []byte) (int, error) {
 	o := s.output
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
-	hidden := o.secrets.now()
-	if len(hidden) == 0 {
-		o.add(s.stderr, p)
-		return len(p), nil
-	}
 	held := &o.held[0]
 	if s.stderr {
 		held = &o.held[1]
@@ -119,7 +114,7 @@ func (s stream) Write(p []byte) (int, error) {
 		text = slices.Concat(*held, p)
 	}
 	var safe []byte
-	safe, *held = hidden.MaskStream(text)
+	safe, *held, _ = o.secrets.maskOutput(text, true)
 	o.add(s.stderr, safe)
 	return len(p), nil
 }
@@ -128,10 +123,16 @@ func (s stream) Write(p []byte) (int, error) {
 func (o *Output) flush() {
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
-	for i, held := range o.held {
-		o.add(i == 1, []byte(o.secrets.Mask(string(held))))
+	for i := range o.held {
+		o.add(i == 1, o.rest(i))
 		o.held[i] = nil
 	}
+}
+
+// rest returns what a stream has held back, as it is shown if nothing follows.
+func (o *Output) rest(stream int) []byte {
+	safe, _, _ := o.secrets.maskOutput(o.held[stream], false)
+	return safe
 }
 
 // deliver adds what a built-in agent has for its caller, such as a message, which is neither masked nor cut short.
@@ -224,7 +225,7 @@ func (o *Output) encode(result []byte) *io.SectionReader {
 		o.mu.Lock()
 	}
 	frames := slices.Concat(o.start.frames, o.end.frames)
-	for i, rest := range [...][]byte{[]byte(o.secrets.Mask(string(o.held[0]))), []byte(o.secrets.Mask(string(o.held[1]))), result} {
+	for i, rest := range [...][]byte{o.rest(0), o.rest(1), result} {
 		for part := range slices.Chunk(rest, tailBytes) {
 			frames = append(frames, &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: part})
 		}

@@ -1,9 +1,11 @@
 package lifecycle
 
 import (
+	"bytes"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
@@ -17,6 +19,9 @@ type runSecrets struct {
 	mu    sync.Mutex
 	pairs []string
 	set   secrets.Set
+
+	// inOutput is set once one has been hidden in what a program wrote.
+	inOutput atomic.Bool
 }
 
 func newRunSecrets(tenant func() *api.Tenant) *runSecrets {
@@ -51,6 +56,24 @@ func (r *runSecrets) now() secrets.Set {
 // Mask replaces each secret in text.
 func (r *runSecrets) Mask(text string) string { return r.now().Mask(text) }
 
+// maskOutput masks what a program wrote, and reports whether that hid anything. If more may follow, it may hold an end back.
+func (r *runSecrets) maskOutput(text []byte, more bool) (safe, held []byte, hid bool) {
+	switch hidden := r.now(); {
+	case len(hidden) == 0:
+		return text, nil, false
+	case more:
+		safe, held = hidden.MaskStream(text)
+	default:
+		safe = []byte(hidden.Mask(string(text)))
+	}
+	if hid = !bytes.Equal(safe, text[:len(text)-len(held)]); hid {
+		r.inOutput.Store(true)
+	}
+	return safe, held, hid
+}
+
+func (r *runSecrets) hidInOutput() bool { return r != nil && r.inOutput.Load() }
+
 // give returns a tenant's secrets as variables for a program, whose output they are then hidden in.
 func (r *runSecrets) give(tenant *api.Tenant) []string {
 	r.add(tenant)
@@ -60,20 +83,22 @@ func (r *runSecrets) give(tenant *api.Tenant) []string {
 type masking struct {
 	secrets *runSecrets
 	to      io.Writer
+	masked  func() // may be nil
 	held    []byte
 }
 
-func (m *masking) Write(p []byte) (int, error) {
-	safe := p
-	if hidden := m.secrets.now(); len(hidden) > 0 {
-		safe, m.held = hidden.MaskStream(append(m.held, p...))
+func (m *masking) Write(p []byte) (int, error) { return len(p), m.pass(p, true) }
+
+func (m *masking) Close() error { return m.pass(nil, false) }
+
+func (m *masking) pass(text []byte, more bool) error {
+	if len(m.held) > 0 {
+		text = append(m.held, text...)
+	}
+	safe, held, hid := m.secrets.maskOutput(text, more)
+	if m.held = held; hid && m.masked != nil {
+		m.masked()
 	}
 	_, err := m.to.Write(safe)
-	return len(p), err
-}
-
-func (m *masking) Close() error {
-	_, err := io.WriteString(m.to, m.secrets.Mask(string(m.held)))
-	m.held = nil
 	return err
 }

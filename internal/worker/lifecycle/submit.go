@@ -79,6 +79,7 @@ func (s *session) submit(staged func()) error {
 	if submit.Output, uploads, err = s.outputBody(uploads, s.result.Bytes()); err != nil {
 		return err
 	}
+	submit.Receipt.OutputMasked = s.Output.secrets.hidInOutput()
 
 	sent := s.host.Clock.Now()
 	response, err := s.submitSearches(submit, func() (*pb.Response, error) {

@@ -37,6 +37,8 @@ type Branch struct {
 	// Extend adds to the run's time limit. It is set before the first call.
 	Extend func(ctx context.Context, more time.Duration) (time.Duration, error)
 
+	socketOnly bool
+
 	mu      sync.Mutex
 	changed chan struct{} // closed, and replaced, whenever a field changes
 	link    *link         // nil while no supervisor runs
@@ -80,7 +82,7 @@ func New(spec *api.RunSpec, movesHere bool) *Branch {
 	}
 	return &Branch{
 		changed: make(chan struct{}), commands: map[string]*command{}, commits: map[string]*commit{},
-		extensions: map[string]uint32{}, moving: movesHere,
+		extensions: map[string]uint32{}, moving: movesHere, socketOnly: spec.SocketOnly,
 	}
 }
 

@@ -35,12 +35,14 @@ type command struct {
 	exitCode int32
 	cutOff   error  // set if it ended with its sandbox, and has no exit code
 	moved    string // see api.BranchReply
+	masked   bool   // likewise
 	output   backlog
 }
 
 // A process is a command that is running.
 type process struct {
-	pipes *sandbox.Pipes
+	pipes      *sandbox.Pipes
+	writesFile bool
 	// Guarded by Branch.mu.
 	code   *int32
 	killed bool
@@ -70,7 +72,7 @@ func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, reply *api.
 	if !c.output.holds(request.Received) {
 		return fmt.Errorf("the branch has the command's output from byte %d to %d, not from %d", c.output.start, c.output.end, request.Received)
 	}
-	reply.Moved = c.moved
+	reply.Moved, reply.Masked = c.moved, c.masked
 	switch reply.Output = c.output.from(request.Received); {
 	case c.process != nil:
 	case c.cutOff == nil:
@@ -86,8 +88,10 @@ func (b *Branch) takesCommands() bool {
 }
 
 func (b *Branch) start(request *api.ExecRequest) error {
+	argv, isFileCall := b.argvOf(request)
+	hasInput := request.HasInput || request.WriteFile != ""
 	switch {
-	case len(request.Command) == 0:
+	case len(argv) == 0:
 		return errors.New("there is no command to start")
 	case b.untold:
 		return errUntold
@@ -98,11 +102,15 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	}
 	l, c := b.link, &command{}
 	streams := [2]*stream{b.newStream(l, c, false), b.newStream(l, c, true)}
-	pipes, err := sandbox.OpenPipes(l.tenant, request.HasInput, 0, streams[0], streams[1])
+	secrets := strings.Join(l.open.Secrets(), "\x00")
+	if isFileCall {
+		secrets, streams[0].masked = "", b.toCaller(l, c, false)
+	}
+	pipes, err := sandbox.OpenPipes(l.tenant, hasInput, 0, streams[0], streams[1])
 	if err != nil {
 		return fmt.Errorf("the worker cannot open the command's streams: %w", err)
 	}
-	p := &process{pipes: pipes}
+	p := &process{pipes: pipes, writesFile: request.WriteFile != ""}
 	c.process, b.commands[request.Call], b.worked, b.unrepaired = p, c, true, false
 	if c.moved, b.moveNotice = b.moveNotice, ""; l.emptied {
 		c.moved = lifecycle.JoinNotices(c.moved, emptiedNotice)
@@ -111,13 +119,13 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	l.piped++
 	l.started, l.emptied = true, false
 	verb := supervisor.Start
-	if request.HasInput {
+	if hasInput {
 		verb = supervisor.StartWithInput
 	}
 	l.working.Go(func() {
 		defer b.update(func() { l.piped-- })
 		defer pipes.Close()
-		b.follow(l, verb, append([]string{strings.Join(l.open.Secrets(), "\x00")}, request.Command...), p)
+		b.follow(l, verb, append([]string{secrets}, argv...), p)
 		pipes.CatchUp()
 		streams[0].flush()
 		streams[1].flush()
@@ -176,6 +184,9 @@ func (b *Branch) input(ctx context.Context, request *api.ExecInputRequest, reply
 	case p == nil:
 		reply.InputClosed = true
 	case request.Kill:
+		if p.writesFile {
+			b.letFinishWriting(ctx, b.commands[request.Call])
+		}
 		p.killed, reply.InputClosed = true, true
 		b.notify()
 	case p.pipes.Input == nil:
@@ -220,13 +231,19 @@ func (f writerFunc) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (writerFunc) Close() error { return nil }
+
 func (b *Branch) newStream(l *link, c *command, stderr bool) *stream {
 	log := l.log[0]
 	if stderr {
 		log = l.log[1]
 	}
-	return &stream{masked: l.open.Masking(writerFunc(func(data []byte) {
-		_, _ = log.Write(data) // it takes everything
+	masked := func() { b.update(func() { c.masked = true }) }
+	return &stream{masked: l.open.Masking(io.MultiWriter(log, b.toCaller(l, c, stderr)), masked)} // the log takes everything
+}
+
+func (b *Branch) toCaller(l *link, c *command, stderr bool) writerFunc {
+	return func(data []byte) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		// A command goes no faster than its caller reads. The caller of one that was killed has gone.
@@ -235,7 +252,7 @@ func (b *Branch) newStream(l *link, c *command, stderr bool) *stream {
 			c.output.add(stderr, data)
 			b.notify()
 		}
-	}))}
+	}
 }
 
 func (s *stream) Write(p []byte) (int, error) {

@@ -132,7 +132,7 @@ func (b *Branch) saveCalls() *pb.SavedCalls {
 	}
 	for call, c := range b.commands {
 		calls.Commands = append(calls.Commands, &pb.SavedCalls_Command{
-			Call: call, ExitCode: c.exitCode, CutOff: c.cutOff != nil || c.process != nil,
+			Call: call, Masked: c.masked, ExitCode: c.exitCode, CutOff: c.cutOff != nil || c.process != nil,
 			OutputStart: c.output.start, Output: c.output.from(c.output.start),
 		})
 	}
@@ -162,7 +162,7 @@ func (b *Branch) arrive(move *pb.SavedMove) {
 		b.commits[call] = &commit{lost: true}
 	}
 	for _, saved := range calls.GetCommands() {
-		c := &command{exitCode: saved.ExitCode, output: backlog{start: saved.OutputStart, end: saved.OutputStart}}
+		c := &command{masked: saved.Masked, exitCode: saved.ExitCode, output: backlog{start: saved.OutputStart, end: saved.OutputStart}}
 		if saved.CutOff {
 			c.cutOff = errMoved
 		}

@@ -1751,6 +1751,7 @@ type SavedCalls_Command struct {
 	CutOff        bool                   `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	OutputStart   uint64                 `protobuf:"varint,4,opt,name=output_start,json=outputStart,proto3" json:"output_start,omitempty"`
 	Output        []*api.OutputFrame     `protobuf:"bytes,5,rep,name=output,proto3" json:"output,omitempty"`
+	Masked        bool                   `protobuf:"varint,240,opt,name=masked,proto3" json:"masked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1818,6 +1819,13 @@ func (x *SavedCalls_Command) GetOutput() []*api.OutputFrame {
 		return x.Output
 	}
 	return nil
+}
+
+func (x *SavedCalls_Command) GetMasked() bool {
+	if x != nil {
+		return x.Masked
+	}
+	return false
 }
 
 var File_branchyard_cluster_saved_proto protoreflect.FileDescriptor
@@ -2008,7 +2016,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\twaited_ns\x18\x05 \x01(\x03R\bwaitedNs\x12\x15\n" +
 	"\x06cpu_ns\x18\x06 \x01(\x03R\x05cpuNs\x124\n" +
 	"\x05calls\x18\b \x01(\v2\x1e.branchyard.cluster.SavedCallsR\x05calls\x12\x16\n" +
-	"\x06notice\x18\t \x01(\tR\x06notice\"\xb1\x04\n" +
+	"\x06notice\x18\t \x01(\tR\x06notice\"\xca\x04\n" +
 	"\n" +
 	"SavedCalls\x12B\n" +
 	"\bcommands\x18\x01 \x03(\v2&.branchyard.cluster.SavedCalls.CommandR\bcommands\x12\x18\n" +
@@ -2024,13 +2032,14 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"extensions\x1a=\n" +
 	"\x0fExtensionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\xaa\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\xc3\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\bR\x06cutOff\x12!\n" +
 	"\foutput_start\x18\x04 \x01(\x04R\voutputStart\x122\n" +
-	"\x06output\x18\x05 \x03(\v2\x1a.branchyard.v1.OutputFrameR\x06outputB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
+	"\x06output\x18\x05 \x03(\v2\x1a.branchyard.v1.OutputFrameR\x06output\x12\x17\n" +
+	"\x06masked\x18\xf0\x01 \x01(\bR\x06maskedB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_saved_proto_rawDescOnce sync.Once

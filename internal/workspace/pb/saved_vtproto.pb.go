@@ -605,6 +605,7 @@ func (m *SavedCalls_Command) CloneVT() *SavedCalls_Command {
 	r.ExitCode = m.ExitCode
 	r.CutOff = m.CutOff
 	r.OutputStart = m.OutputStart
+	r.Masked = m.Masked
 	if rhs := m.Output; rhs != nil {
 		tmpContainer := make([]*api.OutputFrame, len(rhs))
 		for k, v := range rhs {
@@ -1679,6 +1680,9 @@ func (this *SavedCalls_Command) EqualVT(that *SavedCalls_Command) bool {
 				return false
 			}
 		}
+	}
+	if this.Masked != that.Masked {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3520,6 +3524,18 @@ func (m *SavedCalls_Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Masked {
+		i--
+		if m.Masked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Output) > 0 {
 		for iNdEx := len(m.Output) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Output[iNdEx]).(interface {
@@ -4433,6 +4449,9 @@ func (m *SavedCalls_Command) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Masked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9329,6 +9348,26 @@ func (m *SavedCalls_Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Masked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Masked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14645,6 +14684,26 @@ func (m *SavedCalls_Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Masked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Masked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

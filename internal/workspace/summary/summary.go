@@ -33,9 +33,11 @@ func Of(spec *api.RunSpec, tenant *api.Tenant) string {
 		for i := range argv {
 			argv[i] = hidden.Mask(spec.Command[i])
 		}
-		text = ShellWords(argv)
+		if text = ShellWords(argv); does(text) != command { // see Kind
+			text = "'" + argv[0] + "'" + text[len(argv[0]):]
+		}
 	case len(spec.Apply.GetImported()) > 0:
-		text = "import"
+		text = Import
 	case spec.Apply != nil:
 		text = "apply " + spec.Apply.Run
 	case spec.Revert.GetRun() != "":
@@ -43,8 +45,7 @@ func Of(spec *api.RunSpec, tenant *api.Tenant) string {
 	case spec.Revert != nil:
 		text = fmt.Sprintf("revert tenant %s since version %d", spec.Revert.Tenant, spec.Revert.Since)
 	case len(spec.Effects) > 0:
-		kind := strings.TrimPrefix(spec.Effects[0].Kind.String(), "KIND_")
-		text = strings.ToLower(strings.ReplaceAll(kind, "_", " ")) + " " + hidden.Mask(spec.Effects[0].Key)
+		text = effectVerbs[spec.Effects[0].GetKind()] + " " + hidden.Mask(spec.Effects[0].GetKey())
 	}
 	return Shorten(text, length)
 }

@@ -1,0 +1,165 @@
+// Package filecall is the program that reads or writes one file of an open branch, for a caller outside.
+//
+// It runs in the branch's sandbox like any command, and uses the mount. So the branch records it, merges it and makes
+// it wait exactly as it would `cat`, and its memory and time are the run's.
+package filecall
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// Command is the binary's first argument when it is this program.
+const Command = "branch-file"
+
+// The exit codes of a call that fails. They are part of the API.
+const (
+	Failed   = 1
+	NotFound = 2
+	Denied   = 3
+)
+
+const (
+	read, write      = "read", "write"
+	byMount, byCalls = "mount", "socket"
+	workspace        = "/workspace"
+	bufferSize       = 1 << 20
+)
+
+// Arguments returns those that follow the binary's name.
+func Arguments(path string, writes, socketOnly bool) []string {
+	arguments := []string{Command, read, byMount, path}
+	if writes {
+		arguments[1] = write
+	}
+	if socketOnly {
+		arguments[2] = byCalls
+	}
+	return arguments
+}
+
+// Main takes what Arguments returned, and returns 0 or one of the exit codes.
+func Main(arguments []string) int {
+	verb, way, name := arguments[1], arguments[2], arguments[3]
+	var err error
+	if way == byCalls {
+		err = throughSocket(verb, name)
+	} else {
+		err = throughMount(verb, name)
+	}
+	if err == nil {
+		return 0
+	}
+	if failure, isPath := err.(*fs.PathError); isPath { //nolint:errorlint // a wrapped one has more to say
+		err = failure.Err
+	}
+	fmt.Fprintf(os.Stderr, "cannot %s %q: %v\n", verb, name, err)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return NotFound
+	case errors.Is(err, fs.ErrPermission):
+		return Denied
+	}
+	return Failed
+}
+
+// throughMount follows no link out of the workspace, since what it prints is not masked.
+func throughMount(verb, name string) error {
+	root, err := os.OpenRoot(workspace)
+	if err != nil {
+		return err
+	}
+	if verb == write {
+		return writeFile(root, name)
+	}
+	file, err := openRegular(root, name, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	_, err = copyAll(os.Stdout, file)
+	return err
+}
+
+// writeFile takes in all of the input first, so a caller that is lost halfway leaves the file as it was.
+// It then writes in place: a temporary file in the workspace could land.
+func writeFile(root *os.Root, name string) error {
+	spool, err := os.CreateTemp("/tmp", ".branchyard-write-")
+	if err == nil {
+		err = os.Remove(spool.Name())
+	}
+	if err == nil {
+		err = takeInput(spool, limits.FileSize)
+	}
+	if err != nil {
+		return fmt.Errorf("taking in its content: %w", err)
+	}
+	const replace = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+	file, err := openRegular(root, name, replace)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = root.MkdirAll(path.Dir(name), 0o777); err == nil {
+			file, err = openRegular(root, name, replace)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	_, err = copyAll(file, io.NewSectionReader(spool, 0, limits.FileSize))
+	if err := cmp.Or(err, file.Close()); err != nil {
+		return fmt.Errorf("it may now hold only a part of its content: %w", err)
+	}
+	return nil
+}
+
+func takeInput(to io.Writer, most int64) error {
+	size, err := copyAll(to, io.LimitReader(os.Stdin, most+1))
+	if err == nil && size > most {
+		err = fmt.Errorf("%w: a file has at most %d bytes", limits.ErrExceeded, most)
+	}
+	return err
+}
+
+func openRegular(root *os.Root, name string, flags int) (*os.File, error) {
+	file, err := root.OpenFile(name, flags|syscall.O_NONBLOCK, 0o666) // a pipe would wait
+	if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return nil, cmp.Or(err, errors.New("it is not a regular file"))
+	}
+	return file, nil
+}
+
+// copyAll hides the files' own ways of copying, which would ignore the buffer and make many small calls to the mount.
+func copyAll(to io.Writer, from io.Reader) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, bufferSize))
+}
+
+// throughSocket is for a branch that has no mount.
+func throughSocket(verb, name string) error {
+	branch, err := agent.Connect()
+	if err != nil {
+		return err
+	}
+	if verb == write {
+		var input bytes.Buffer
+		if err := takeInput(&input, limits.FileSize); err != nil {
+			return err
+		}
+		return branch.WriteFile(name, input.Bytes())
+	}
+	data, err := branch.ReadFile(name)
+	if err == nil {
+		_, err = os.Stdout.Write(data)
+	}
+	return err
+}
