@@ -768,6 +768,7 @@ type ListRunsRequest struct {
 	Limit    uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	LiveOnly bool   `protobuf:"varint,3,opt,name=live_only,json=liveOnly,proto3" json:"live_only,omitempty"`
 	// Only runs that ended as "committed", "aborted" or "killed". "failed" is either of the last two, except a dry run that succeeded.
+	// "dry_run" is such a run, and "failed_aborted" is any other aborted one.
 	Outcome string `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Only runs that lost an attempt on this path or key, or on a path under it.
 	LostOn string `protobuf:"bytes,5,opt,name=lost_on,json=lostOn,proto3" json:"lost_on,omitempty"`

@@ -31,7 +31,7 @@ type Branch struct {
 	// lost, which is at least its processes.
 	OnMove func(notice string)
 	// OnMask, if set, is called once by each Exec or refresh in whose output a secret is replaced by "***".
-	// Use Read for a file's exact bytes.
+	// Otherwise Exec says so on the command's standard error. Use Read for a file's exact bytes.
 	OnMask func()
 }
 
@@ -57,7 +57,11 @@ func (c *Client) Branch(id string) *Branch { return &Branch{client: c, ID: id} }
 // Exec runs a command in the branch's sandbox, once, and returns its exit code. Any of the streams may be nil.
 // If ctx ends or a stream fails, the command is killed. A Read of stdin may still be under way when Exec returns.
 func (b *Branch) Exec(ctx context.Context, command []string, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
-	return b.exec(ctx, &api.ExecRequest{Command: command}, stdin, stdout, stderr)
+	telling := *b
+	if b.OnMask == nil && stderr != nil {
+		telling.OnMask = func() { fmt.Fprintln(stderr, "branchyard: a secret in the output was replaced by ***") }
+	}
+	return telling.exec(ctx, &api.ExecRequest{Command: command}, stdin, stdout, stderr)
 }
 
 // Read streams a file of the branch to w, byte for byte. It is a read like any command's. After an error, discard what w got.
@@ -170,7 +174,8 @@ func (b *Branch) Refresh(ctx context.Context) (*api.Refreshed, error) {
 // refresh or commit tells of the same changes again.
 func (b *Branch) RefreshTo(ctx context.Context, out io.Writer, arguments ...string) error {
 	var stderr bytes.Buffer
-	code, err := b.Exec(ctx, append([]string{sandboxProgram, "refresh", "--relayed"}, arguments...), nil, out, &stderr)
+	command := append([]string{sandboxProgram, "refresh", "--relayed"}, arguments...)
+	code, err := b.exec(ctx, &api.ExecRequest{Command: command}, nil, out, &stderr)
 	if err != nil {
 		return err
 	}

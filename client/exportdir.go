@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client/internal/exported"
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
 )
 
@@ -33,10 +34,13 @@ type ExportReport struct {
 	Bytes   uint64 `json:"bytes"`
 	// Skipped lists, quoted as by api.QuotePath, the files that git could take for its own, such as those under .GIT.
 	Skipped []string `json:"skipped,omitempty"`
+	// Unnoted says why the export could not be noted, if so. ImportDir then takes the folder for any other.
+	Unnoted string `json:"unnoted,omitempty"`
 }
 
 // ExportDir writes one snapshot's files into a folder, which it creates if need be. It replaces files of the
 // same names and leaves others. No path or link, in the workspace or the folder, can make it write outside.
+// It notes in the user's state folder what it wrote, so that ImportDir undoes no later commit.
 func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOptions) (*ExportReport, error) {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, err
@@ -48,6 +52,7 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 	defer root.Close()
 	options.Path = strings.TrimSuffix(options.Path, "/")
 	e := &exporter{root: root, options: options, written: map[string]bool{}, checked: map[string]bool{".": true, "/": true}, small: map[string][]*api.File{}}
+	e.sent.files = map[string]exported.File{}
 	var writing context.Context
 	e.writers, writing = errgroup.WithContext(ctx)
 	e.writers.SetLimit(diskParallelism)
@@ -59,6 +64,13 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 	if err := cmp.Or(e.writers.Wait(), err); err != nil {
 		return nil, err
 	}
+	header, from := exported.Header{Cluster: c.unsettled.cluster, Version: e.report.Version, Whole: true}, options.Path
+	if _, oneFile := e.sent.files[from]; oneFile {
+		header.Whole, from = false, exported.Parent(from)
+	}
+	if err := exported.Record(dir, from, header, e.sent.files); err != nil {
+		e.report.Unnoted = err.Error()
+	}
 	return &e.report, nil
 }
 
@@ -68,6 +80,7 @@ type exporter struct {
 	options ExportOptions
 	writers *errgroup.Group
 	report  ExportReport
+	sent    tally
 	written map[string]bool // a stream that is started again repeats them
 	checked map[string]bool // directories that are not links, and whether they were there already
 
@@ -82,6 +95,7 @@ func (e *exporter) receive(file *api.File) error {
 	if file.Entry == nil && e.skipping {
 		return nil
 	} else if file.Entry == nil {
+		e.sent.more(file.Data)
 		_, err := e.large.Write(file.Data)
 		return err
 	}
@@ -91,10 +105,11 @@ func (e *exporter) receive(file *api.File) error {
 			return err
 		}
 	}
-	name, err := api.UnquotePath(file.Entry.Path)
+	full, err := api.UnquotePath(file.Entry.Path)
 	if err != nil {
 		return err
 	}
+	name := full
 	if name == e.options.Path {
 		name = path.Base(name)
 	} else if e.options.Path != "" {
@@ -110,6 +125,7 @@ func (e *exporter) receive(file *api.File) error {
 	if _, err := e.checkDir(path.Dir(name)); err != nil {
 		return err
 	}
+	e.sent.begin(full, file)
 	repeated := e.written[name]
 	if !repeated {
 		e.written[name] = true

@@ -20,6 +20,8 @@ type ImportOptions struct {
 	Prefix string
 	// Delete removes the files under Prefix that the folder lacks.
 	Delete bool
+	// Overwrite imports a folder that was exported like any other, though that undoes the commits since.
+	Overwrite bool
 	// Ignored lists files and directories of the folder that git ignores. They are skipped.
 	Ignored map[string]bool
 	// Progress, if set, is told how many of the folder's files have been dealt with.
@@ -32,9 +34,13 @@ type ImportOptions struct {
 type ImportReport struct {
 	*api.ImportResult
 	Skipped []Skipped
+	// Outdated says that the conflicts are with commits made since the folder was exported, so trying again cannot help.
+	Outdated bool
+	// Unnoted says why the import could not be added to the note of the folder's export, if so.
+	Unnoted string
 }
 
-// Skipped is something in a folder that a workspace does not hold.
+// Skipped is something in a folder that an import leaves out.
 type Skipped struct {
 	Path   string `json:"path"`
 	Reason string `json:"reason"`
@@ -42,7 +48,8 @@ type Skipped struct {
 
 // ImportDir lands a folder's files, permissions and symbolic links as one commit. It follows no link,
 // and sends no file that the workspace already has. If other commits change any of its paths meanwhile,
-// nothing lands, and the report's receipt names them all.
+// nothing lands, and the report's receipt names them all. For a folder that ExportDir wrote, that goes for every
+// commit since then, but a path that has not been changed in the folder is only skipped.
 func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOptions) (*ImportReport, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
@@ -51,13 +58,23 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 	defer root.Close()
 	ctx, release := context.WithCancel(ctx)
 	defer release()
-	local := &tree{root: root, options: options}
+	local := &tree{root: root, options: options, left: map[string]bool{}}
 	base, err := c.readBothSides(ctx, local)
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.Import(ctx, &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base}, local.changes)
+	since, err := c.compareWithExport(ctx, local, base)
+	if err != nil {
+		return nil, err
+	}
+	header := &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base, Conflicts: since.conflicts}
+	files := local.changes
+	if len(since.conflicts) > 0 {
+		files = func(func(File, error) bool) {}
+	}
+	result, err := c.Import(ctx, header, files)
 	if err == nil && result.Receipt.GetReason() == api.ReasonConflict {
+		nameGivenConflicts(result.Receipt, header)
 		err = c.nameEveryConflict(ctx, local, result.Receipt)
 	}
 	if err != nil {
@@ -65,7 +82,13 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 	}
 	result.Unchanged += local.unchanged.Load()
 	slices.SortFunc(local.skipped, func(a, b Skipped) int { return cmp.Compare(a.Path, b.Path) })
-	return &ImportReport{result, local.skipped}, nil
+	report := &ImportReport{ImportResult: result, Skipped: local.skipped, Outdated: len(since.conflicts) > 0}
+	if result.Receipt.GetOutcome() == api.Committed {
+		if err := since.advance(ctx, c, local, base, result.Receipt.Version); err != nil {
+			report.Unnoted = err.Error()
+		}
+	}
+	return report, nil
 }
 
 // readBothSides lists a folder, and the workspace at the version that it returns.
@@ -83,8 +106,13 @@ func (c *Client) fingerprints(ctx context.Context, dir string) (map[string]finge
 		return nil, 0, err
 	}
 	c.HoldVersion(ctx, head)
+	files, err := c.fingerprintsAt(ctx, dir, head)
+	return files, head, err
+}
+
+func (c *Client) fingerprintsAt(ctx context.Context, dir string, version uint64) (map[string]fingerprint, error) {
 	files := map[string]fingerprint{}
-	_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(dir), At: &head, EntriesOnly: true}, func(file *api.File) error {
+	_, err := c.export(ctx, &api.ExportRequest{Path: api.QuotePath(dir), At: &version, EntriesOnly: true}, func(file *api.File) error {
 		name, err := api.UnquotePath(file.Entry.GetPath())
 		known := fingerprint{mode: file.Entry.GetMode(), version: file.Entry.GetVersion()}
 		copy(known.hash[:], file.Entry.GetSha256())
@@ -94,7 +122,7 @@ func (c *Client) fingerprints(ctx context.Context, dir string) (map[string]finge
 	if errors.Is(err, ErrNotFound) {
 		err = nil
 	}
-	return files, head, err
+	return files, err
 }
 
 // nameEveryConflict completes a receipt, which has only the first conflicts that the cluster came to.

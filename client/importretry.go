@@ -38,14 +38,19 @@ func (c *Client) ImportPlanned(ctx context.Context, options ImportOptions, plan 
 		header, result, err = c.importReserving(ctx, options.Tenant, wanted, plan)
 	}
 	if receipt := result.GetReceipt(); receipt.GetReason() == api.ReasonConflict {
-		named := receipt.Conflicts // the cluster keeps only the first few
-		for _, path := range header.GetConflicts() {
-			if !namesPath(named, path) {
-				receipt.Conflicts = append(receipt.Conflicts, &api.Conflict{Path: path, Attempt: 1})
-			}
-		}
+		nameGivenConflicts(receipt, header)
 	}
 	return result, err
+}
+
+// nameGivenConflicts completes a receipt, in which the cluster keeps only the first few of a header's.
+func nameGivenConflicts(receipt *api.Receipt, header *api.ImportHeader) {
+	named := receipt.Conflicts
+	for _, path := range header.GetConflicts() {
+		if !namesPath(named, path) {
+			receipt.Conflicts = append(receipt.Conflicts, &api.Conflict{Path: path, Attempt: 1})
+		}
+	}
 }
 
 func lostARace(header *api.ImportHeader, result *api.ImportResult) bool {

@@ -33,8 +33,11 @@ type tree struct {
 	options   ImportOptions
 	present   map[string]fingerprint
 	unchanged atomic.Uint64
+	// left has the workspace paths that the import neither sets nor depends on.
+	left map[string]bool
 
 	mutex   sync.Mutex
+	dirs    []string
 	groups  []fileGroup
 	total   int
 	skipped []Skipped
@@ -97,7 +100,7 @@ func (f *tree) sort(dir string, entries []fs.DirEntry) (children []string) {
 			f.skipped = append(f.skipped, Skipped{name, "a socket, pipe or device"})
 		}
 	}
-	f.total += len(files)
+	f.total, f.dirs = f.total+len(files), append(f.dirs, children...)
 	for chunk := range slices.Chunk(files, groupFiles) {
 		f.groups = append(f.groups, fileGroup{dir, chunk})
 	}
@@ -171,7 +174,7 @@ func (f *tree) paths() map[string]bool {
 func (f *tree) overtaken(now map[string]fingerprint) []string {
 	own := f.paths()
 	names := slices.DeleteFunc(slices.AppendSeq(slices.Collect(maps.Keys(now)), maps.Keys(f.present)), func(name string) bool {
-		return now[name] == f.present[name] || !own[name] && (!f.options.Delete || f.isIgnored(name))
+		return now[name] == f.present[name] || f.left[name] || !own[name] && (!f.options.Delete || f.isIgnored(name))
 	})
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -183,7 +186,7 @@ func (f *tree) missing() (names []string) {
 	}
 	kept := f.paths()
 	for name := range f.present {
-		if !kept[name] && !f.isIgnored(name) {
+		if !kept[name] && !f.left[name] && !f.isIgnored(name) {
 			names = append(names, name)
 		}
 	}
@@ -191,10 +194,14 @@ func (f *tree) missing() (names []string) {
 	return names
 }
 
+// inFolder returns the folder's name for a workspace path.
+func (f *tree) inFolder(name string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(name, f.options.Prefix), "/")
+}
+
 // isIgnored reports whether a workspace path stands for something that the folder has, but does not import.
 func (f *tree) isIgnored(name string) bool {
-	local := strings.TrimPrefix(strings.TrimPrefix(name, f.options.Prefix), "/")
-	for ; local != "" && local != "."; local = path.Dir(local) {
+	for local := f.inFolder(name); local != "" && local != "."; local = path.Dir(local) {
 		if f.options.Ignored[local] {
 			return true
 		}
@@ -212,6 +219,9 @@ func (f *tree) load(group fileGroup) (files []File, err error) {
 	for _, entry := range group.entries {
 		local := path.Join(group.dir, entry.Name())
 		file := File{Path: path.Join(f.options.Prefix, local)}
+		if f.left[file.Path] {
+			continue
+		}
 		if entry.Type() == fs.ModeSymlink {
 			var target string
 			target, err = dir.Readlink(entry.Name())
@@ -267,12 +277,17 @@ func (f *tree) isPresent(file File) (bool, error) {
 	if file.Open == nil {
 		return sha256.Sum256(file.Data) == known.hash, nil
 	}
-	content, err := file.Open()
+	hash, err := hashOf(file.Open)
+	return hash == known.hash, err
+}
+
+func hashOf(open func() (io.ReadCloser, error)) ([sha256.Size]byte, error) {
+	content, err := open()
 	if err != nil {
-		return false, err
+		return [sha256.Size]byte{}, err
 	}
 	defer content.Close()
 	hash := sha256.New()
 	_, err = io.Copy(hash, content)
-	return [sha256.Size]byte(hash.Sum(nil)) == known.hash, err
+	return [sha256.Size]byte(hash.Sum(nil)), err
 }

@@ -19,6 +19,7 @@ func newExport() *cobra.Command {
 		Use:   "export DIR",
 		Short: "Write one snapshot's files into a folder, or the history into git",
 		Long: `Write one snapshot's files into a folder. Files of the same names are replaced, and others are left.
+Importing the folder later lands only what was changed in it.
 
 With --git, add the history that a branch of the git repository in DIR lacks: one git commit for each
 version that changed a file, or one for all with --squash. The repository is created if need be.
@@ -44,6 +45,9 @@ top of the version that it saw.`,
 			meter.End()
 			if err != nil {
 				return err
+			}
+			if result.Unnoted != "" {
+				Note(c.Command, "the export could not be noted, so importing this folder would undo any later commit: %s", Inert(result.Unnoted))
 			}
 			return Report(c.Command, result, func(out io.Writer) {
 				for _, path := range result.Skipped {

@@ -22,6 +22,9 @@ func newImport() *cobra.Command {
 Whatever a workspace cannot hold is skipped and listed. If other commits change any of its files
 meanwhile, nothing is imported, and each of those files is named.
 
+Of a folder that you exported, only what was changed in it is imported. Files that commits have changed since
+are skipped and listed, or are conflicts if you changed them too.
+
 From a git repository it takes the tracked files at a revision. A later import merges a revision into the
 workspace, from their merge base and under the merge rules. If any file conflicts, nothing is imported.
 From a folder inside a repository it leaves out what git ignores.`,
@@ -36,6 +39,8 @@ From a folder inside a repository it leaves out what git ignores.`,
 			switch fromGit := !asFolder && gitbridge.IsRepository(c.Operands[0]); {
 			case fromGit && options.Delete:
 				return UsageError("--delete is for folders: a revision's deletions are always imported")
+			case fromGit && options.Overwrite:
+				return UsageError("--overwrite is for folders: a revision is always merged")
 			case fromGit:
 				result, err = gitbridge.Import(c.Context(), c.Cluster, c.Operands[0], options)
 			case options.Revision != "" || options.Base != "" || options.MergeLines:
@@ -53,6 +58,7 @@ From a folder inside a repository it leaves out what git ignores.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Prefix, "prefix", "", "the workspace directory to import into (default: the root)")
 	flags.BoolVar(&options.Delete, "delete", false, "also remove the files there that the folder lacks")
+	flags.BoolVar(&options.Overwrite, "overwrite", false, "import all of an exported folder, though that undoes the commits since")
 	flags.StringVar(&options.Tenant, "tenant", "", "the tenant to import as (default: the token's)")
 	flags.StringVar(&options.ID, "id", "", "the import's run id")
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit message")
@@ -79,7 +85,14 @@ func importFolder(c Call, options gitbridge.ImportOptions, withIgnored bool) (_ 
 }
 
 func reportImport(c Call, result *client.ImportReport) error {
+	if result.Unnoted != "" {
+		Note(c.Command, "the import could not be noted, so export the folder again before you edit it: %s", Inert(result.Unnoted))
+	}
 	if result.Receipt.GetOutcome() != api.Committed {
+		if result.Outdated {
+			defer Note(c.Command, "those files have changed both in the folder and in the workspace since it was exported. "+
+				"Export them again and redo the edits, or give --overwrite to undo every commit since")
+		}
 		return conclude(c, result.Receipt)
 	}
 	object := Fields(result.ImportResult)

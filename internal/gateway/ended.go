@@ -39,10 +39,20 @@ type runFilter struct {
 	before  place
 }
 
+var outcomeFilters = map[string]func(*api.Receipt) bool{
+	"":               func(*api.Receipt) bool { return true },
+	api.Committed:    func(r *api.Receipt) bool { return r.Outcome == api.Committed },
+	api.Aborted:      func(r *api.Receipt) bool { return r.Outcome == api.Aborted },
+	api.Killed:       func(r *api.Receipt) bool { return r.Outcome == api.Killed },
+	"failed":         func(r *api.Receipt) bool { return r.Outcome != api.Committed && !r.DryRunSucceeded() },
+	"failed_aborted": func(r *api.Receipt) bool { return r.Outcome == api.Aborted && !r.DryRunSucceeded() },
+	"dry_run":        (*api.Receipt).DryRunSucceeded,
+}
+
 func newRunFilter(request *api.ListRunsRequest, tenant string) (*runFilter, error) {
 	f := &runFilter{request, tenant, int(min(cmp.Or(request.Limit, defaultListLimit), maxListedRuns)), place{head: math.MaxUint64}}
-	if !slices.Contains([]string{"", api.Committed, api.Aborted, api.Killed, "failed"}, request.Outcome) {
-		return nil, invalid("%q is not an outcome: use committed, aborted, killed or failed", request.Outcome)
+	if outcomeFilters[request.Outcome] == nil {
+		return nil, invalid("%q is not an outcome: use committed, aborted, killed, failed, failed_aborted or dry_run", request.Outcome)
 	}
 	if request.After != "" {
 		if _, err := fmt.Sscanf(request.After, placeFormat, &f.before.head, &f.before.unixNs, &f.before.serial); err != nil {
@@ -61,12 +71,12 @@ func (f *runFilter) lost(conflicts []*api.Conflict) bool {
 }
 
 func (f *runFilter) matches(end *pb.End) bool {
-	r, outcome := end.Receipt, f.request.Outcome
+	r := end.Receipt
 	if r.NeverStarted && f.request.StartedOnly {
 		return false
 	}
 	return !isBookkeeping(r.Summary) && (f.tenant == "" || r.Tenant == f.tenant) && r.EndedUnixNs >= f.request.SinceUnixNs && placeOf(end).compare(f.before) < 0 &&
-		(outcome == "" || outcome == r.Outcome || outcome == "failed" && r.Outcome != api.Committed && !r.DryRunSucceeded()) && f.lost(r.Conflicts)
+		outcomeFilters[f.request.Outcome](r) && f.lost(r.Conflicts)
 }
 
 // listEnded adds a page of receipts to a list, newest first.

@@ -9,23 +9,33 @@ import hashlib
 import json
 import os
 import secrets
+import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from .branch import PROGRAM, Change, Refreshed, Stale
 from .campaign import Campaign, CampaignRun, CampaignStatus, encode_runs
-from .errors import BranchEnded, ClusterError, NeedsRepair, OutcomeUnknown, Refused
+from .errors import (BranchEnded, ClusterError, HistoryChanged, Incomplete, MaskedOutput, NeedsRepair, OutcomeUnknown,
+                     Refused)
 from .execution import Completed, Execution, Listener
 from .receipt import Conflict, Receipt
 from .sandbox import Sandbox
 from .transport import Transport
 
 __all__ = ["BranchEnded", "Campaign", "CampaignStatus", "Cluster", "ClusterError", "Completed", "Conflict",
-           "NeedsRepair", "OpenBranch", "OutcomeUnknown", "Receipt", "Refused", "Run", "Sandbox"]
+           "History", "HistoryChanged", "Incomplete", "MaskedOutput", "NeedsRepair", "OpenBranch", "OutcomeUnknown",
+           "Receipt", "Refused", "Run", "Sandbox"]
 
 # A list is a program and its arguments. A string is given to `sh -c`.
 Command = str | Sequence[str]
+
+
+class History(NamedTuple):
+    """The newest version, and the id of the history that it counts in. A restore begins another."""
+
+    id: str
+    version: int
 
 
 class Run:
@@ -60,8 +70,26 @@ class OpenBranch(Run):
         """Run a command in the branch's sandbox, once. A stream that has a listener is not collected.
 
         Raises `BranchEnded` if the run ends first. After any other exception, the command is killed.
+        Warns with `MaskedOutput` if a secret was replaced in the output.
         """
-        return Execution(self._cluster.call, self.id, self.on_move).run(_argv(command), stdin, on_stdout, on_stderr)
+        done = self._execution().run({"command": _argv(command)}, stdin, on_stdout, on_stderr)
+        if done.masked:
+            warnings.warn("a secret in the output was replaced by ***", MaskedOutput, stacklevel=2)
+        return done
+
+    def read(self, path: str, *, on_data: Listener | None = None) -> bytes:
+        """Return a file byte for byte, or stream it to a listener. It is a read like any command's.
+
+        A path starts at the workspace's root, and links are followed as long as they stay in it.
+        """
+        return self._file_call({"readFile": _quote(path)}, None, on_data)
+
+    def write(self, path: str, data: str | bytes | Iterable[bytes]) -> None:
+        """Replace a file, or create it and its directories. It is a write like any command's.
+
+        The file stays as it is unless all of the data arrives. After any error, it is safe to write again.
+        """
+        self._file_call({"writeFile": _quote(path)}, data.encode() if isinstance(data, str) else data, None)
 
     def refresh(self) -> Refreshed:
         """Move the branch to the head, and return the change to everything that its commands had read.
@@ -122,6 +150,16 @@ class OpenBranch(Run):
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _execution(self) -> Execution:
+        return Execution(self._cluster.call, self.id, self.on_move)
+
+    def _file_call(self, what: dict[str, Any], data: bytes | Iterable[bytes] | None, on_data: Listener | None) -> bytes:
+        done = self._execution().run(what, data, on_data, None)
+        if done.exit_code != 0:
+            code = {2: "not_found", 3: "permission_denied"}.get(done.exit_code, "failed_precondition")
+            raise ClusterError(code, done.stderr.decode(errors="replace").strip() or f"exit code {done.exit_code}")
+        return done.stdout
+
     def _settle(self, method: str, request: dict[str, Any]) -> Any:
         pending = False
         while not (reply := self._cluster._transport.call(method, request, f"branch {self.id}", pending)):
@@ -134,21 +172,22 @@ class Cluster:
 
     It moves to the next gateway when one fails, waits as refusals ask, and gives up after `patience` seconds.
     A run that the workers have no room for moves to the queue, or without `queue_if_busy` is refused.
+    With the id of a `history`, every call raises `HistoryChanged` if the cluster has another.
     """
 
     def __init__(self, addresses: Sequence[str], token: str, patience: float = 30, *,
-                 queue_if_busy: bool = True) -> None:
+                 queue_if_busy: bool = True, history: str = "") -> None:
         addresses = [addresses] if isinstance(addresses, str) else addresses
-        self._transport = Transport(addresses, token, patience, queue_if_busy)
+        self._transport = Transport(addresses, token, patience, queue_if_busy, history)
 
     @staticmethod
-    def from_environment(patience: float = 30, *, queue_if_busy: bool = True) -> Cluster:
+    def from_environment(patience: float = 30, *, queue_if_busy: bool = True, history: str = "") -> Cluster:
         """Find the cluster as the command line does: by BRANCHYARD_ADDR and BRANCHYARD_TOKEN, or BRANCHYARD_DIR."""
         token = os.environ.get("BRANCHYARD_TOKEN", "").strip()
         if addresses := os.environ.get("BRANCHYARD_ADDR", "").replace(",", " ").split():
             if not token:
                 raise ValueError("BRANCHYARD_ADDR is set, so BRANCHYARD_TOKEN is needed too")
-            return Cluster(addresses, token, patience, queue_if_busy=queue_if_busy)
+            return Cluster(addresses, token, patience, queue_if_busy=queue_if_busy, history=history)
         state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
         folder = Path(os.environ.get("BRANCHYARD_DIR") or state / "branchyard")
         if not (folder / "cluster.json").exists():
@@ -156,7 +195,8 @@ class Cluster:
                                     "or set BRANCHYARD_ADDR and BRANCHYARD_TOKEN")
         members = json.loads((folder / "cluster.json").read_bytes())["members"]
         return Cluster([member["http_address"] for member in members if member["role"] == "gateway"],
-                       token or (folder / "admin.token").read_text().strip(), patience, queue_if_busy=queue_if_busy)
+                       token or (folder / "admin.token").read_text().strip(), patience,
+                       queue_if_busy=queue_if_busy, history=history)
 
     def start(self, command: Command, *, id: str = "", tenant: str = "", message: str = "",
               env: Mapping[str, str] | None = None, stdin: bytes | None = None, timeout: float = 0,
@@ -192,9 +232,12 @@ class Cluster:
         return Campaign(self.call, name, tenant)
 
     def campaigns(self, *, tenant: str = "") -> list[CampaignStatus]:
-        """List a tenant's campaigns, or all that the token may see, newest first."""
+        """List a tenant's campaigns, or all that the token may see, newest first. Raises `Incomplete` if too many."""
         listing = self.call("ListCampaigns", {"tenant": tenant})
-        return [CampaignStatus.from_json(item) for item in listing.get("campaigns", [])]
+        campaigns = [CampaignStatus.from_json(item) for item in listing.get("campaigns", [])]
+        if "omitted" in listing:
+            raise Incomplete(f"the list lacks the {listing['omitted']} oldest campaigns", campaigns)
+        return campaigns
 
     def open(self, *, id: str = "", tenant: str = "", message: str = "", env: Mapping[str, str] | None = None,
              timeout: float = 0, max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (),
@@ -219,6 +262,11 @@ class Cluster:
     def head(self) -> int:
         """Return the newest version."""
         return int(self.call("GetHead", {}).get("version", 0))
+
+    def history(self) -> History:
+        """Return the newest version with its history's id, which belongs with any version that is saved."""
+        reply = self.call("GetHistory", {})
+        return History(reply["id"], int(reply.get("version", 0)))
 
     def read(self, path: str, at: int | None = None) -> bytes:
         """Return a file of at most 16 MiB."""

@@ -1,5 +1,7 @@
 """What can go wrong in a call to a cluster. An agent that fails is not an error: its receipt says so."""
 
+from typing import Any
+
 from .branch import Change, Stale
 from .receipt import Receipt
 
@@ -25,6 +27,25 @@ class OutcomeUnknown(ClusterError):
 
     def __init__(self, message: str) -> None:
         super().__init__("unavailable", message)
+
+
+class HistoryChanged(ClusterError):
+    """The cluster has another history than the client was given, as after a restore. Its saved versions are void."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__("failed_precondition", message)
+
+
+class Incomplete(ClusterError):
+    """A list was too long. `items` has the part that could be had."""
+
+    def __init__(self, message: str, items: list[Any]) -> None:
+        super().__init__("out_of_range", message)
+        self.items = items
+
+
+class MaskedOutput(UserWarning):
+    """A secret in a command's output was replaced by ***. `OpenBranch.read` gives a file's exact bytes."""
 
 
 class BranchEnded(ClusterError):

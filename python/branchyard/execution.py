@@ -25,6 +25,7 @@ class Completed:
     exit_code: int
     stdout: bytes
     stderr: bytes
+    masked: bool = False  # a secret in either was replaced by ***
 
 
 class Execution:
@@ -36,18 +37,19 @@ class Execution:
         self._taken, self._on_move = 0, on_move
         self._input_error: Exception | None = None
 
-    def run(self, argv: list[str], stdin: bytes | Iterable[bytes] | None, on_stdout: Listener | None,
+    def run(self, what: dict[str, Any], stdin: bytes | Iterable[bytes] | None, on_stdout: Listener | None,
             on_stderr: Listener | None) -> Completed:
+        """`what` has the request's command, or the file to read or write."""
         if stdin is not None:
-            threading.Thread(target=self._feed, args=([stdin] if isinstance(stdin, bytes) else stdin,),
+            threading.Thread(target=self._feed, args=([stdin] if isinstance(stdin, (bytes, bytearray)) else stdin,),
                              daemon=True).start()
         stdout, stderr, received = bytearray(), bytearray(), 0
         listeners = {False: on_stdout or stdout.extend, True: on_stderr or stderr.extend}
         reply: dict[str, Any] = {}
         try:
             while "exitCode" not in reply:
-                reply = self._call("Exec", self._names | {
-                    "command": [] if received else argv, "hasInput": stdin is not None, "received": received})
+                reply = self._call("Exec", self._names | ({} if received else what) | {
+                    "hasInput": stdin is not None, "received": received})
                 if "receipt" in reply:
                     raise BranchEnded(Receipt.from_json(reply["receipt"]))
                 if "moved" in reply and self._on_move:
@@ -62,7 +64,7 @@ class Execution:
             raise
         if self._input_error:
             raise self._input_error
-        return Completed(reply["exitCode"], bytes(stdout), bytes(stderr))
+        return Completed(reply["exitCode"], bytes(stdout), bytes(stderr), reply.get("masked", False))
 
     def _feed(self, chunks: Iterable[bytes]) -> None:
         try:

@@ -34,6 +34,7 @@ class Receipt:
     merged: list[str]
     raw: dict[str, Any] = field(repr=False, compare=False)  # every field, as the API sent it
     refreshes: int = 0
+    output_masked: bool = False  # a secret in the run's output was replaced by ***
 
     @property
     def committed(self) -> bool:
@@ -47,6 +48,6 @@ class Receipt:
             fork=int(raw.get("fork", 0)), version=int(raw.get("version", 0)) or None,
             attempts=raw.get("attempts", 0), conflict_aborts=raw.get("conflictAborts", 0),
             repairs=raw.get("repairs", 0), merged=raw.get("merged", []), raw=raw,
-            refreshes=raw.get("refreshes", 0),
+            refreshes=raw.get("refreshes", 0), output_masked=raw.get("outputMasked", False),
             conflicts=[Conflict(lost.get("path", ""), int(lost.get("version", 0)), lost.get("run", ""))
                        for lost in raw.get("conflicts", [])])

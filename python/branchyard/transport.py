@@ -19,7 +19,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import Any
 from urllib.parse import urlsplit
 
-from .errors import ClusterError, OutcomeUnknown, Refused
+from .errors import ClusterError, HistoryChanged, OutcomeUnknown, Refused
 
 CONNECT_SECONDS = 3
 # A call that has had no answer for this long is sent again, in case its connection is dead though its gateway lives.
@@ -80,7 +80,8 @@ class Exchange:
 class Transport:
     """Sends each call to one gateway after another. Every call must be safe to repeat."""
 
-    def __init__(self, addresses: Sequence[str], token: str, patience: float, queue_if_busy: bool) -> None:
+    def __init__(self, addresses: Sequence[str], token: str, patience: float, queue_if_busy: bool,
+                 history: str = "") -> None:
         parts = token.split(".")
         if len(parts) != 3 or parts[0] != "by1":
             raise ValueError('this is not a Branchyard token: those start with "by1."')
@@ -91,6 +92,10 @@ class Transport:
         self._headers = {"Authorization": "Bearer " + token, "Content-Type": "application/json"}
         if queue_if_busy:
             self._headers["Branchyard-If-Busy"] = "queue"
+        if history:
+            if not (history.isascii() and history.isalnum()):
+                raise ValueError(f"{history!r} is not the id of a history")
+            self._headers["Branchyard-History"] = history
         generation, dash, _ = parts[2].partition("-")
         self._oldest_generation = int(generation) if dash and generation.isdecimal() else 0
         self._current = random.randrange(len(addresses))
@@ -266,6 +271,8 @@ def _read(response: http.client.HTTPResponse) -> Any:
         return reply
     if reply.get("code") in ("resource_exhausted", "unavailable") and "Retry-After" in response.headers:
         raise Refused(reply.get("message", ""), float(response.headers["Retry-After"]))
+    if reply.get("code") == "failed_precondition" and "Branchyard-History" in response.headers:
+        raise HistoryChanged(reply.get("message", ""))
     raise ClusterError(reply.get("code", "unknown"), reply.get("message", ""))
 
 

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,6 +42,8 @@ type knownAdvice struct {
 	at     time.Time
 	policy uint64
 	races  int
+	// conflicts and ended count those of the row, and those of them whose losers had ended.
+	conflicts, ended int
 }
 
 func (a *adviser) advise(ctx context.Context, rows []contention) {
@@ -53,8 +56,10 @@ func (a *adviser) advise(ctx context.Context, rows []contention) {
 	known := map[string]knownAdvice{}
 	for i, row := range rows {
 		k, err := a.known[row.Path], policyErr
-		if sample := row.sample(); err == nil && (k.policy != current.Version || k.races < len(sample) || time.Since(k.at) > adviceLife) {
-			k = knownAdvice{at: time.Now(), policy: current.Version, races: len(sample)}
+		sample, ended := row.sample(), len(slices.DeleteFunc(slices.Clone(row.losers), func(r *api.Receipt) bool { return r == nil }))
+		raceIsOver := ended == len(row.losers) && (k.ended != ended || k.conflicts != ended) // so every viewer has the same sample
+		if err == nil && (k.policy != current.Version || k.races < len(sample) || raceIsOver || time.Since(k.at) > adviceLife) {
+			k = knownAdvice{at: time.Now(), policy: current.Version, races: len(sample), conflicts: len(row.losers), ended: ended}
 			k.advice, err = a.workOut(ctx, row, sample, current)
 		}
 		if err != nil {
@@ -120,7 +125,7 @@ func (a *adviser) workOut(ctx context.Context, row contention, sample []int, cur
 		return adviceWithoutEdits(path), nil
 	}
 	found := adviceFor(path, races, rules.Lookup(path), settled)
-	if found.Policy != "" {
+	if slices.ContainsFunc(races, func(r race) bool { return !r.onlyRead() && !r.unknown() }) { // or they do not lose to each other
 		found.Flags = summary.ShellWords([]string{"--reserve=" + globEscaper.Replace(path)})
 	}
 	return found, nil

@@ -7,6 +7,7 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"fmt"
 	"html/template"
 	"net/http"
 	"net/url"
@@ -70,9 +71,18 @@ func Mount(mux *http.ServeMux, gateway string) {
 	mux.Handle("GET /campaigns", d.page("campaigns.html", campaignsOf))
 	mux.Handle("GET /campaign", d.page("campaign.html", campaignOf))
 	mux.Handle("GET /login", http.RedirectHandler("/", http.StatusSeeOther))
+	mux.HandleFunc("/", d.noSuchPage)
 	sameOrigin := http.NewCrossOriginProtection()
 	mux.Handle("POST /login", sameOrigin.Handler(http.HandlerFunc(d.login)))
 	mux.Handle("POST /logout", sameOrigin.Handler(http.HandlerFunc(d.logout)))
+}
+
+func (d *dashboard) noSuchPage(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodGet { // it may be a call to the API
+		http.NotFound(w, r)
+		return
+	}
+	d.render(w, http.StatusNotFound, "error.html", view{Problem: fmt.Sprintf("There is no page %q.", r.URL.Path)})
 }
 
 // page serves a template filled by load, or the login form to someone with no valid token.

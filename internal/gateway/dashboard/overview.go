@@ -179,6 +179,28 @@ func contended(runs *api.RunList) []contention {
 	})
 }
 
+// StuckShards counts the shards on which nothing can be staged.
+func (o *overview) StuckShards() (count int) {
+	lost := map[string]bool{}
+	for _, node := range o.Status.Nodes {
+		lost[node.Name] = node.State == "down" || node.State == "stalled"
+	}
+	for _, shard := range o.Status.Shards {
+		margin := 0
+		for _, replica := range shard.Replicas {
+			if replica.State == "serving" && lost[replica.Node] {
+				margin--
+			} else if replica.State == "serving" {
+				margin++
+			}
+		}
+		if margin <= 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // addNodes leaves out healthy workers past the first few, since there may be a thousand.
 func (o *overview) addNodes() {
 	workers := 0

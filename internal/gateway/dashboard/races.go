@@ -41,7 +41,7 @@ func (r race) differed() bool {
 // A run can append without reading the file, so one that read it first is taken to have had a reason.
 func (r race) independent(rule merge.Rule) bool {
 	repeated := r.compared() && !r.differed()
-	return r.onlyRead() || repeated && (rule.Kind != merge.Append || r.use == api.UseAppended)
+	return repeated && (rule.Kind != merge.Append || r.use == api.UseAppended)
 }
 
 func (r race) onlyRead() bool { return r.use == api.UseRead && r.rerun == nil }
@@ -67,14 +67,13 @@ func isBinary(diff *api.FileDiff) bool {
 	return bytes.Contains(diff.Before.GetData(), []byte{0}) || bytes.Contains(diff.After.GetData(), []byte{0})
 }
 
-// spares reports whether a rule would have avoided the conflict, given that readers tolerate.
+// spares reports whether a rule would have avoided the conflict. A run that only read the file is never spared:
+// its output may depend on what it read, and no race can show otherwise.
 func (r race) spares(rule merge.Rule) bool {
 	won := editUnder(rule, r.winner)
 	switch {
-	case won == nil || r.unknown():
+	case won == nil || r.unknown() || r.onlyRead():
 		return false
-	case r.onlyRead():
-		return true
 	case r.rerun == nil:
 		return mergesAtOnePlace(rule)
 	}

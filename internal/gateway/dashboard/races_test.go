@@ -89,10 +89,28 @@ func TestAdviceAgreesWithMergingTheEditsThatMet(t *testing.T) {
 	}
 }
 
-func TestAdviceForRunsThatOnlyRead(t *testing.T) {
-	races := []race{{use: api.UseRead, winner: &api.FileDiff{Before: &api.File{Data: []byte("a\n")}, After: &api.File{Data: []byte("a\nb\n")}}}}
-	advised, err := policy.Parse(adviceFor("odd [name]*", races, policy.Match{Rule: merge.Rule{Kind: merge.Append}}, false).Policy)
-	if match := advised.Lookup("odd [name]*"); err != nil || !match.Tolerate || match.Rule.Kind != merge.Append {
+// Such a run may have written a grant because the file did not list a name.
+func TestNoAdviceLetsAReaderLandOnAnOlderCopy(t *testing.T) {
+	appends := func(text string) string { return text + "b\n" }
+	writer := raceOf("a\n", appends, appends)
+	writer.use = api.UseAppended
+	reader, stopped := race{use: api.UseRead, winner: writer.winner}, race{winner: writer.winner, rerunKnown: true}
+	for _, has := range []policy.Match{{}, {Rule: merge.Rule{Kind: merge.Append}}} {
+		for _, races := range [][]race{{reader}, {stopped}, {reader, writer}, {reader, stopped, writer}} {
+			got := adviceFor("banned.txt", races, has, false)
+			if strings.Contains(got.Text+got.Policy, "tolerate") || len(races) == 1 && (got.Policy != "" || !strings.Contains(got.Text, "No rule is safe")) {
+				t.Errorf("under %+v, the advice for %d races is %+v", has, len(races), got)
+			}
+		}
+	}
+}
+
+func TestAdviceNamesAnOddFileExactly(t *testing.T) {
+	add := func(line string) agent { return func(text string) string { return text + line } }
+	met := raceOf("a\n", add("b\n"), add("c\n"))
+	met.use = api.UseAppended
+	advised, err := policy.Parse(adviceFor("odd [name]*", []race{met}, policy.Match{}, false).Policy)
+	if match := advised.Lookup("odd [name]*"); err != nil || match.Tolerate || match.Rule.Kind != merge.Append {
 		t.Errorf("the advised policy gives %+v, %v", match, err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 )
 
-const remedy = " Have runs write separate files, or reserve this one."
+const remedy = " Runs that write separate files need not take turns."
 
 // adviceFor tries each rule on a file's races. Settled says that they all came before the current policy.
 func adviceFor(file string, races []race, has policy.Match, settled bool) advice {
@@ -37,29 +37,24 @@ func adviceFor(file string, races []race, has policy.Match, settled bool) advice
 	case !enough(spared):
 		return advice{Text: whyNoRule(races)}
 	}
-	readers := slices.ContainsFunc(spared, race.onlyRead)
 	switch {
-	case best.Kind == has.Rule.Kind && (has.Tolerate || !readers) && settled:
+	case best.Kind == has.Rule.Kind && settled:
 		return advice{Text: fmt.Sprintf("These came before the policy was set. Its rule %q merges such edits.", best.Kind)}
-	case best.Kind == has.Rule.Kind && (has.Tolerate || !readers):
+	case best.Kind == has.Rule.Kind:
 		return advice{Text: fmt.Sprintf("Its rule %q merges these edits as text. "+
 			"Look for a typed call that it does not cover, or a clash in a project's other files.", best.Kind)}
 	case !usual && slices.ContainsFunc(races, race.differed):
-		return advice{Text: fmt.Sprintf("No rule is known to be safe: runs that lost wrote something else once they had seen "+
-			"the winner's change. The rule %q would land what they first wrote, which is right only if the difference "+
-			"is one such as a timestamp.", best.Kind)}
+		return advice{Text: "No rule is known to be safe: runs that lost wrote something else once they had seen " +
+			"the winner's change, and a rule would land what they first wrote."}
 	case !usual && mergesAtOnePlace(best) && !slices.ContainsFunc(spared, func(r race) bool { return r.independent(best) }):
-		return advice{Text: fmt.Sprintf("The rule %q would merge these edits. It is safe only if no run's addition depends "+
-			"on what the file holds, and these conflicts do not show that.", best.Kind)}
+		return advice{Text: "No rule is known to be safe: these conflicts do not show that each run would make its " +
+			"addition whatever the file held."}
 	}
 	text := fmt.Sprintf("The rule %q spares %d of %d conflicts tried", best.Kind, len(spared), len(races))
-	if readers {
-		text += ", if readers may see an older copy"
-	}
 	if has.Rule.Kind != merge.None && has.Rule.Kind != best.Kind {
 		text += fmt.Sprintf(". It takes the place of this file's rule %q", has.Rule.Kind)
 	}
-	return advice{Text: text + ".", Policy: declare(file, best, has.Check, has.Tolerate || readers)}
+	return advice{Text: text + ".", Policy: declare(file, best, has.Check, has.Tolerate)}
 }
 
 // candidates returns the rules worth trying on a file. Of equally good ones, the earlier is to be preferred.
@@ -102,6 +97,9 @@ func whyNoRule(races []race) string {
 		return 2*len(slices.DeleteFunc(slices.Clone(races), is)) <= len(races)
 	}
 	switch {
+	case most(race.onlyRead):
+		return "No rule is safe: the runs that lost only read this file, and what they wrote elsewhere may depend on it. " +
+			"Have them refresh before they finish, or give them --repair."
 	case most(func(r race) bool { return r.winner.DataOmitted }):
 		return "The file is too large to try rules on."
 	case most(func(r race) bool { return isBinary(r.winner) }):
@@ -112,7 +110,7 @@ func whyNoRule(races []race) string {
 		return "Not known: the runs that lost are still live, or kept no changes."
 	case most(race.unknown):
 		return "Not known: the runs that lost were stopped before they finished, and left this file alone in the end. " +
-			`If they never write it, a rule with readers = "tolerate" would spare them.`
+			"No rule is safe if what they write elsewhere depends on it."
 	}
 	return "No rule would help: these edits change the same part." + remedy
 }

@@ -36,14 +36,14 @@ type runsPage struct {
 func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	page := &runsPage{
 		Tenant: r.FormValue("tenant"), State: r.FormValue("state"), LostOn: strings.TrimSpace(r.FormValue("lost_on")),
-		States: []string{"live", api.Committed, "failed", api.Aborted, api.Killed},
+		States: []string{"live", api.Committed, "failed", api.Aborted, api.Killed, "dry_run"},
 	}
 	skipped, _ := strconv.ParseUint(r.FormValue("skip"), 10, 20) // anything else is the first page
 	request := &api.ListRunsRequest{Tenant: page.Tenant, LostOn: page.LostOn, After: r.FormValue("after"), Limit: pageRows}
 	if request.LiveOnly = page.State == "live"; request.LiveOnly {
 		request.Limit += uint32(skipped) + 1
-	} else {
-		request.Outcome = page.State
+	} else if request.Outcome = page.State; page.State == api.Aborted { // a row calls a dry run "succeeded"
+		request.Outcome = "failed_aborted"
 	}
 	status, err := v.cluster.Status(r.Context())
 	if err != nil {
