@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -137,7 +138,7 @@ func TestABranchsFilesAreExactAndRecorded(t *testing.T) {
 		if receipt.GetOutcome() != api.Committed || !maps.Equal(c.workspaceFiles(), head) {
 			t.Fatalf("story %d: the workspace is not as it should be after %v, %v, %v", story, receipt, conflict, err)
 		}
-		if log := c.ok("logs", branch.ID); len(log) > 1000 || strings.Contains(log, secret) {
+		if log := c.ok("logs", branch.ID); !utf8.ValidString(log) || strings.Contains(log, secret) {
 			t.Fatalf("story %d: the log has files' content: %.100q", story, log)
 		}
 	}

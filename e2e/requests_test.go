@@ -16,13 +16,13 @@ import (
 // A request is one way to use an id. Those of one kind may repeat each other.
 type request struct {
 	kind string
-	args []string // "ID" stands for the id
+	args []string // "=ID" stands for the id
 }
 
 func (r request) under(id string) []string {
 	args := slices.Clone(r.args)
 	for i := range args {
-		args[i] = strings.ReplaceAll(args[i], "ID", id)
+		args[i] = strings.Replace(args[i], "=ID", "="+id, 1)
 	}
 	return args
 }

@@ -35,7 +35,7 @@ func KindOfCommand(dry bool) Kind { return Kind{command, dryness[dry]} }
 
 // KindOfSpec returns a request's kind.
 func KindOfSpec(spec *api.RunSpec) Kind {
-	if len(spec.Command) > 0 || len(spec.InlineScript) > 0 {
+	if !spec.Open && len(spec.Command)+len(spec.InlineScript) > 0 { // a worker gives an open branch a command
 		return KindOfCommand(spec.DryRun)
 	}
 	return Kind{does(Of(spec, nil)), dryness[spec.DryRun]}
