@@ -34,6 +34,8 @@ type ImportOptions struct {
 type ImportReport struct {
 	*api.ImportResult
 	Skipped []Skipped
+	// Repeated says that the result is that of an earlier import with the id, and that this one changed nothing.
+	Repeated bool
 	// Outdated says that the conflicts are with commits made since the folder was exported, so trying again cannot help.
 	Outdated bool
 	// Unnoted says why the import could not be added to the note of the folder's export, if so.
@@ -84,6 +86,7 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 	slices.SortFunc(local.skipped, func(a, b Skipped) int { return cmp.Compare(a.Path, b.Path) })
 	report := &ImportReport{ImportResult: result, Skipped: local.skipped, Outdated: len(since.conflicts) > 0}
 	if result.Receipt.GetOutcome() == api.Committed {
+		report.Repeated = result.Receipt.Version <= base
 		if err := since.advance(ctx, c, local, base, result.Receipt.Version); err != nil {
 			report.Unnoted = err.Error()
 		}

@@ -107,6 +107,10 @@ func TestAnIDStandsOnlyForRequestsOfItsKind(t *testing.T) {
 		repeat(queued, first, true)
 	}
 
+	contains(t, c.exits(0, "run", "--id=made-a", "--", "touch", "other").stderr, "nothing was started", "touch made-a")
+	if first, again := c.exits(0, "import", lines, "--id=twice"), c.exits(0, "import", lines, "--id=twice"); first.stderr != "" || again.stderr == "" {
+		t.Errorf("an import said %q, and its repeat %q", first.stderr, again.stderr)
+	}
 	c.python(pythonRaises + `
 from branchyard.cluster import Cluster, ClusterError
 cluster = Cluster.from_environment()

@@ -48,6 +48,10 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [snapshots](snapshots.md) | How does work outlive its run or its worker, and land only once? *Its moves are superseded by handing-over-a-branch* |
 | [one-value-for-a-runs-work](one-value-for-a-runs-work.md) | How does no way of saving or beginning a branch leave out part of its work? |
 | [handing-over-a-branch](handing-over-a-branch.md) | How does an open branch move, so that no failure of the move costs its work? |
+| [reading-and-writing-a-branch](reading-and-writing-a-branch.md) | How does a caller get an open branch's exact bytes, when output is masked? |
+| [an-id-has-a-kind](an-id-has-a-kind.md) | Which requests may an earlier run's receipt answer? |
+| [a-history-has-an-id](a-history-has-an-id.md) | How does a client learn that its saved version is from before a restore? |
+| [importing-an-exported-folder](importing-an-exported-folder.md) | How does an import tell edits from files that commits have left behind? |
 | [calls](calls.md) | How do nodes call each other? |
 | [pushing-conflicts](pushing-conflicts.md) | How does an attempt learn that it is doomed, without polling the leader? |
 | [what-outlives-its-time](what-outlives-its-time.md) | What keeps an old proof, copy, call or voter from counting? |

@@ -85,6 +85,9 @@ func importFolder(c Call, options gitbridge.ImportOptions, withIgnored bool) (_ 
 }
 
 func reportImport(c Call, result *client.ImportReport) error {
+	if result.Repeated {
+		Note(c.Command, "nothing was imported now: this is the result of the earlier import with the id %s", Inert(result.Receipt.Id))
+	}
 	if result.Unnoted != "" {
 		Note(c.Command, "the import could not be noted, so export the folder again before you edit it: %s", Inert(result.Unnoted))
 	}

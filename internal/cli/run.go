@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 const runExitCodes = `
@@ -220,10 +222,19 @@ func (s *submission) submit(c Call) error {
 		return exitError{exitUsage, err}
 	case err != nil:
 		return reportUnfinished(c, s.spec.Id, err)
-	case s.detach:
+	}
+	if earlier := result.GetReceipt().GetSummary(); isOtherCommand(earlier, s.spec) {
+		Note(c.Command, "nothing was started, since the id %s has been used for: %s", Inert(s.spec.Id), Inert(earlier))
+	}
+	if s.detach {
 		return Report(c.Command, map[string]any{"id": s.spec.Id}, func(out io.Writer) { Row(out, s.spec.Id) })
 	}
 	return conclude(c, result.Receipt)
+}
+
+// isOtherCommand reports whether a run's summary shows that it had another command. A masked secret could hide any.
+func isOtherCommand(text string, spec *api.RunSpec) bool {
+	return text != "" && len(spec.Command) > 0 && !strings.Contains(text, "***") && text != summary.Of(spec, nil)
 }
 
 // interruptLag is how long an interrupt may take to be noticed here, after it has ended the reader of the output.

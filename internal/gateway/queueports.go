@@ -247,9 +247,11 @@ func (p queuePorts) End(ctx context.Context, spec *api.RunSpec, ending *api.Rece
 	}
 	var live *api.LiveRun
 	if end == nil {
+		ending = ending.CloneVT()
+		ending.DryRun = new(spec.DryRun)
 		verdict, _, err := g.acceptForQueue(spec.Tenant, &pb.Accept{
 			Run: spec.Id, Summary: summary.Of(spec, g.currentRoster().tenants[spec.Tenant]),
-			AbsentAtIndex: absentAt, Killed: true, Ending: ending, DryRun: spec.DryRun,
+			AbsentAtIndex: absentAt, Killed: true, Ending: ending,
 		})
 		if err != nil || verdict.Receipt != nil {
 			return verdict.GetReceipt(), forQueue(err)

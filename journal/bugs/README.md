@@ -69,6 +69,12 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`log` listed a commit twice under `retain`](log-repeats-commits.md) | clients | fixed |
 | [A long log lost its end](long-output-loses-its-end.md) | clients | fixed |
 | [A run landed after its caller was told that it was refused](refused-run-lands.md) | clients | fixed |
+| [A request under a used id did nothing, and succeeded](used-id-reports-work-not-done.md) | commands | fixed |
+| [Importing an exported folder undid later commits](exported-folder-undoes-later-commits.md) | commands | fixed |
+| [A watch skipped commits after a restore](watch-skips-commits-after-a-restore.md) | commands | fixed |
+| [Lists stopped early without a word](runs-hides-a-quiet-tenant.md) | commands | fixed |
+| [A masked read was committed](masked-read-lands-stars.md) | commands | fixed |
+| [The dashboard advised a rule that landed wrong results](dashboard-advises-tolerant-readers.md) | dashboard | fixed |
 | [The dashboard advised unsafe rules for dependency files](advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](dashboard-keeps-old-facts.md) | dashboard | fixed |

@@ -191,7 +191,7 @@ func (p queuePorts) Run(ctx context.Context, start queue.Start) (*api.Receipt, e
 }
 
 func (p queuePorts) End(ctx context.Context, spec *api.RunSpec, ending *api.Receipt) (*api.Receipt, error) {
-	verdict, err := p.accept(p.link.lease, spec.Tenant, &pb.Accept{Run: spec.Id, Killed: true, Ending: ending, DryRun: spec.DryRun})
+	verdict, err := p.accept(p.link.lease, spec.Tenant, &pb.Accept{Run: spec.Id, Killed: true, Ending: ending})
 	if err != nil || verdict.Receipt != nil {
 		return verdict.GetReceipt(), err
 	}

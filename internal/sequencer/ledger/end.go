@@ -57,7 +57,8 @@ func (rm *runManager) fillReceipt(r *run, receipt *api.Receipt) {
 	if receipt.LostWorkers = r.Losses; receipt.Reason == api.ReasonWorkerLost && !r.orphaned {
 		receipt.LostWorkers++ // the loss that ends it
 	}
-	if receipt.NeverStarted, receipt.DryRun = r.unstarted, nil; receipt.Outcome != api.Committed {
+	receipt.NeverStarted = r.unstarted
+	if receipt.Outcome != api.Committed && !r.Bookkeeping { // a gateway that ends a queued run says this in the ending
 		receipt.DryRun = new(r.DryRun)
 	}
 	receipt.Operators, receipt.Interruptions = r.Operators, r.began.GetInterruptions()

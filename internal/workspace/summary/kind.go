@@ -52,8 +52,6 @@ func KindOfRun(receipt *api.Receipt, live *api.LiveRun) Kind {
 		kind.dry = dryness[false]
 	case kind.dry == nil && receipt.Reason == api.ReasonDryRun:
 		kind.dry = dryness[true]
-	case receipt.NeverStarted && !receipt.GetDryRun(): // a gateway of release 0.5 ends a queued run without saying
-		kind.dry = nil
 	}
 	return kind
 }
