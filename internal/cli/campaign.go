@@ -220,7 +220,7 @@ func newCampaignList() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			return Report(c.Command, &api.CampaignList{Campaigns: campaigns}, func(out io.Writer) {
+			return Report(c.Command, listOf(&api.CampaignList{Campaigns: campaigns}, "campaigns", err != nil), func(out io.Writer) {
 				Row(out, "NAME", "TENANT", "STATE", "AGE", "QUEUED", "LIVE", "COMMITTED", "ABORTED", "KILLED")
 				for _, s := range campaigns {
 					var live any = s.Live

@@ -36,7 +36,7 @@ func newLog() *cobra.Command {
 			} else if !full && list.KeptFrom > 0 {
 				defer Note(c.Command, "commits before version %d are no longer kept", list.KeptFrom)
 			}
-			return Report(c.Command, list, func(out io.Writer) {
+			return Report(c.Command, listOf(list, "commits", list.Next > 0 || list.KeptFrom > 0), func(out io.Writer) {
 				for _, commit := range list.Commits {
 					printCommit(out, commit)
 				}

@@ -80,6 +80,15 @@ func plain(value protoreflect.Value) any {
 	}
 }
 
+// listOf returns one list of a message as an object, which has "incomplete" only if that is so.
+func listOf(message proto.Message, name string, incomplete bool) map[string]any {
+	object := map[string]any{name: Fields(message)[name]}
+	if incomplete {
+		object["incomplete"] = true
+	}
+	return object
+}
+
 // Note says on standard error what a command's result leaves out.
 func Note(command *cobra.Command, format string, arguments ...any) {
 	command.PrintErrf("branchyard: "+format+"\n", arguments...)

@@ -133,7 +133,7 @@ func newReservations() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			return Report(c.Command, &api.ReservationList{Reservations: reservations, More: err != nil}, func(out io.Writer) {
+			return Report(c.Command, listOf(&api.ReservationList{Reservations: reservations}, "reservations", err != nil), func(out io.Writer) {
 				Row(out, "RUN", "TENANT", "STATE", "AGE", "HOLDS", "WANTS", "WAITS FOR")
 				for _, r := range reservations {
 					Row(out, r.Run, r.Tenant, reservationState(r), age(r.SinceUnixNs),
