@@ -8,6 +8,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/gateway/queue/follow"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // Parked requests
@@ -46,6 +47,7 @@ func (s *runStream) park(ctx context.Context, who *caller, tenant string, reques
 	if !pool.TryTake(tenant, size) {
 		return false
 	}
+	kind := summary.KindOfSpec(request.Spec)
 	s.parked.Watch(followerOf(s.gateway, tenant), request.Spec.Id, func(result *api.RunResult, err error) {
 		defer pool.Give(tenant, size)
 		switch {
@@ -53,6 +55,8 @@ func (s *runStream) park(ctx context.Context, who *caller, tenant string, reques
 			s.answer(resultOfError(request.Tag, request.Spec.Id, afterAcceptance(err)))
 		case result == nil:
 			s.askAgain(ctx, who, request)
+		case result.Receipt != nil && who.asking(kind).Repeats(request.Spec.Id, result.Receipt, nil) != nil:
+			s.askAgain(ctx, who, request) // which finds the receipt, and says what is wrong
 		default:
 			result = result.CloneVT()
 			result.Tag = request.Tag
