@@ -1,9 +1,6 @@
 #!/bin/bash
-# A required check that could not start a process must fail. On a worker with no cgroups, as one that is not root usually is, it
-# passes if it takes that for "nothing found", and the change that it forbids lands. With cgroups the same run ends `check_failed`.
-# Breaks: docs/sandbox.md, "A check fails, however it exits ... if it could not start a process". The exceptions there, and what
-#   sandbox.md and security.md say is lost without cgroups (CPU weights, memory), do not include it.
-# Cause (read): internal/worker/sandbox/refused.go, `kernelLimit`, asks only the cgroup; RLIMIT_NPROC refuses the fork unseen.
+# A required check that could not start a process must fail, also on a worker with no cgroups, where RLIMIT_NPROC refuses the fork.
+# Promised by: docs/sandbox.md, a check that is refused anything for a limit fails.
 # CONTROL=1 leaves out --no-cgroups.
 . "$(dirname "$0")/../lib.sh"
 flags=(--no-cgroups); [ -z "${CONTROL:-}" ] || flags=()

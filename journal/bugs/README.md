@@ -725,7 +725,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`--skip-worktree` protected nothing](skip-worktree-protects-nothing.md) | git-answers | fixed |
 | [Named files in a cache kept a small disk full](cache-keeps-a-small-disk-full.md) | sandbox | partly fixed |
 | [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
-| [A check passes when it is out of descriptors](check-passes-out-of-descriptors.md) | checks | partly fixed |
+| [A check passes when it is out of descriptors](check-passes-out-of-descriptors.md) | checks | fixed |
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
 | [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | partly fixed |
 | [A folder was older than what it outdated](folder-is-older-than-what-it-outdates.md) | times | partly fixed |
@@ -862,7 +862,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A narrowed prefix threw away a run's work](narrowed-prefix-throws-away-the-work.md) | tenants | fixed |
 | [`image add` failed beside a removal](image-add-fails-beside-a-removal.md) | images | fixed |
 | [The tenant `default`'s limits stopped the operator](default-time-limit-kills-the-operators-revert.md) | tenants | fixed |
-| [Without cgroups, a check that cannot fork may pass (open)](check-passes-out-of-processes-without-cgroups.md) | checks | open |
+| [Without cgroups, a check that cannot fork may pass](check-passes-out-of-processes-without-cgroups.md) | checks | fixed |
 | [A commit of a chmod or a rename makes a stale output current (open)](chmod-alone-makes-a-stale-output-current.md) | times | open |
 | [`git commit .` took in a rival's change](commit-of-a-folder-takes-a-rivals-change.md) | git | fixed |
 | [A file that never lands ran its rule's check](ignored-file-runs-a-rule-check.md) | rules | fixed |

@@ -6,10 +6,12 @@
 
 **Cause.** The kernel keeps no count of `EMFILE`. The limit is each process's own, so nothing that an agent holds counts toward it.
 
-**Fix.** The kernel gives out the lowest free number, so a process at its limit has the last ones. In a check's sandbox, seccomp holds the common calls that name one of the last two.
+**First fix.** The kernel gives out the lowest free number, so a process at its limit has the last ones. In a check's sandbox, seccomp held the common calls that name one of the last two.
 The check fails if that descriptor is open and the process has over half of its limit. So closing every number, or choosing a high one, is no failure. Other descriptors are never held.
 
-**What is left.** A process that opens its last files and never uses or closes them. `FDSize` in `/proc` shows a large table only while its process lives, so looking now and then would give verdicts by chance.
+**What that left.** A process that opens its last files and never uses or closes them. `FDSize` in `/proc` shows a large table only while its process lives, so looking now and then would give verdicts by chance.
 Holding `exit_group` for a look would let a signal interrupt that call. Neither was built. Nothing is seen on a worker that cannot hold calls, as under WSL.
 
-**Test.** `TestACheckThatUsesUpItsOpenFilesFails` and `faults/tenants/check-passes-out-of-descriptors.sh`, whose case `unused` is expected to fail.
+**Fix.** The worker [traces the check](../watching-a-check.md), and reads `FDSize` as each thread exits.
+
+**Test.** `TestACheckThatUsesUpItsOpenFilesFails` and `faults/tenants/check-passes-out-of-descriptors.sh`.

@@ -1,4 +1,4 @@
-# Without cgroups, a check that cannot fork may pass (open)
+# Without cgroups, a check that cannot fork may pass
 
 **Who found it.** A tester of the operator's tools, a model that wrote none of the code.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A cgroup counts the forks that it refuses. `RLIMIT_NPROC`, which stands in for it, leaves no trace.
 
-**Fix.** None was tried. The worker would have to stop every fork of a check to count its processes.
+With cgroup v2 on Linux 6.11 or later, a fork that the tenant's or the worker's limit refused was not counted in the sandbox's group either.
 
-**Test.** `faults/tenants/check-passes-out-of-processes-without-cgroups.sh`, which is expected to fail.
+**Fix.** The worker [traces the check](../watching-a-check.md), and reads the result of each fork and each request for memory.
+
+**Test.** `faults/tenants/check-passes-out-of-processes-without-cgroups.sh`, `TestACheckThatHidesARefusalFails` and `TestACommandHearsOfItsTenantsLimitOnProcesses`.

@@ -108,15 +108,6 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 	return kills > 0 || s.Evicted(), err
 }
 
-// RefusedProcess reports whether the kernel has ever refused the sandbox a process or a thread.
-func (s *Sandbox) RefusedProcess() bool {
-	if !s.tenant.tree.Enabled() {
-		return false
-	}
-	refusals, _ := s.peekNumber(pids, "pids.events", "max") // OutOfMemory reports a group that cannot be read
-	return refusals > 0
-}
-
 // HoldsMemory reports whether over a sixteenth of the group's limit is in use, apart from cached files. That can be so
 // with no program left, since the kernel frees shared memory segments later, and kills a process rather than wait.
 // cpu is what the group has used since the last call. Nothing is read until that adds up to enough to fill so much.

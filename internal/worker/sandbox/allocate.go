@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // fallocate could fill the caches' disk between two looks at it. So the seccomp filter holds each call until the
@@ -34,10 +36,13 @@ func (p *allocationPace) admit(bytes uint64, allow func() error) {
 // allocate answers a held fallocate.
 func (s *sandbox) allocate(bytes int64, answer func(unix.Errno) error) {
 	if bytes > largestAllocation {
+		s.refused(limits.Check("the size of an allocation", bytes, largestAllocation))
 		_ = answer(unix.EOPNOTSUPP) // an interrupted call is made again
 		return
 	}
-	bytes = max(bytes, 0)
+	if bytes = max(bytes, 0); s.watch != nil {
+		s.watch.Expect(bytes)
+	}
 	s.pace.admit(uint64(bytes), func() error {
 		s.allocated.Add(bytes)
 		return answer(0)

@@ -87,7 +87,7 @@ func trySandbox(adjust func(*Runner, *shape) error, inspect func(init int) error
 
 func tryPause(init int) error {
 	if err := freeze.Allowed(init); err != nil {
-		return fmt.Errorf("%w. Repairs and typed changes to open files need it: keep kernel.yama.ptrace_scope under 3, and run no tracer on the worker", err)
+		return fmt.Errorf("%w. Checks, repairs and typed changes to open files need it: keep kernel.yama.ptrace_scope under 3, and run no tracer on the worker", err)
 	}
 	return nil
 }

@@ -21,8 +21,6 @@ func (s *sandbox) decide(call *heldCall, answer func(unix.Errno) error) {
 		s.sentOrAllocated.Store(true)
 	case unix.SYS_LANDLOCK_CREATE_RULESET:
 		s.init.usedLandlock.Store(true)
-	default: // one of confine.DescriptorCalls
-		s.noteLastFile(call.thread, uint32(call.arguments[0]))
 	}
 	_ = answer(0) // an interrupted call is made again
 }
@@ -31,7 +29,7 @@ func (s *sandbox) decide(call *heldCall, answer func(unix.Errno) error) {
 type (
 	heldCall struct {
 		id        uint64
-		thread, _ uint32
+		_         [2]uint32
 		number    int32
 		_         [3]uint32
 		arguments [6]uint64

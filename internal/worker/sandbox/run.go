@@ -31,8 +31,8 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	if s.temporary != nil {
 		result.ScratchFull = s.temporary.Check()
 	}
-	if err == nil && command.Refused != nil {
-		s.refused(s.kernelLimit())
+	if err == nil && s.watch != nil {
+		s.refused(s.watch.Met())
 	}
 	if err != nil {
 		// Nothing of the command may run on once the caller has its answer.

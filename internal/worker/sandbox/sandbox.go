@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/hold"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/limitwatch"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
 )
@@ -26,13 +27,15 @@ type shape struct {
 	mount, proxy, isImage     bool
 	// ownCache is a folder, if the sandbox serves one command with a cold cache.
 	ownCache string
+	// watched is set if that command must hear of the limits that it meets.
+	watched bool
 }
 
 func shapeOf(command *Command) shape {
 	return shape{
 		tenant: command.Tenant, rootfs: command.Rootfs, mount: command.Branch != nil, proxy: command.Proxy != nil,
 		isImage: command.IsImage, imagePath: imagePath(command.ImageEnv),
-		limits: command.Limits.OrDefaults(),
+		limits: command.Limits.OrDefaults(), watched: command.Refused != nil,
 	}
 }
 
@@ -54,8 +57,8 @@ type sandbox struct {
 	sentOrAllocated atomic.Bool
 	pace            *allocationPace
 	allocated       atomic.Int64
-	// outOfFiles is set once one of its processes has been seen at its limit on open files.
-	outOfFiles atomic.Bool
+	// watch is nil unless it serves a check.
+	watch *limitwatch.Watch
 	// sockets are in the order of the Ready message.
 	sockets   []*listeningSocket
 	expiresAt time.Time
@@ -79,9 +82,9 @@ type sandbox struct {
 func (r *Runner) create(shape shape) (*sandbox, error) {
 	setup := confine.Setup{Spare: r.spare, PackagedSettings: r.packagedSettings(), Features: confine.Features{
 		Mount: shape.mount, Proxy: shape.proxy, HoldAllocations: confine.CanHoldCalls(),
-		HoldLastFiles: shape.ownCache != "", // it is a check's
-		ScratchBytes:  scratchInMemory(shape.limits),
-		Processes:     uint64(shape.limits.Processes) + 1, // init
+		Watched:      shape.watched,
+		ScratchBytes: scratchInMemory(shape.limits),
+		Processes:    uint64(shape.limits.Processes) + 1, // init
 	}}
 	if !r.groups.Enabled() {
 		setup.DataBytes = shape.limits.MemoryBytes
@@ -107,9 +110,6 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	}
 	if s.group, err = s.tenant.NewSandbox(shape.limits.MemoryBytes, setup.Processes); err != nil {
 		return nil, err
-	}
-	if r.groups.Enabled() {
-		s.setup.Processes *= 2 // the kernel tries this limit before the group's, and counts only what the group refuses
 	}
 	s.setup.JoinFiles, s.setup.Group = s.group.JoinFiles(), s.group.Folder()
 	s.setup.GroupViews, s.setup.TopGroups = s.group.Views(), r.groups.Tops()
@@ -193,7 +193,7 @@ func (s *sandbox) setUp() (err error) {
 		programs := freeze.Under(s.initPID, s.tenant.Charge)
 		s.device, err = mount.Open(devices[0], mount.Options{
 			Name: confine.BranchName, Missing: confine.MissingName, Owner: confine.AgentID, Program: s.program, Words: s.words, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
-			Pause: programs.During, Refused: s.refused,
+			Pause: func(do func()) error { return s.pauser(programs).During(do) }, Refused: s.refused,
 			Holds: func() (map[uint64]hold.Holds, bool) { return programs.Holds(confine.Workspace) },
 		})
 	}
@@ -207,11 +207,17 @@ func (s *sandbox) setUp() (err error) {
 	if s.setup.Mount {
 		s.device.KeepTop(opened[0])
 	}
-	return s.awaitReady()
+	if err := s.awaitReady(); err != nil {
+		return err
+	}
+	return s.watchLimits()
 }
 
 // clean makes a used sandbox ready again.
 func (s *sandbox) clean() (err error) {
+	if s.watch != nil {
+		return errors.New("a watch is for one command")
+	}
 	if s.exited.UsedNamespaces {
 		return errors.New("the sandbox's network or IPC namespace was used")
 	}

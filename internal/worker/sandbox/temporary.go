@@ -46,7 +46,7 @@ func (s *sandbox) pauseForSearch(do func()) error {
 	if s.init.usedLandlock.Load() {
 		return errors.New("a rule of Landlock may keep a file")
 	}
-	return freeze.Under(s.initPID, s.tenant.Charge).IfQuick(do)
+	return s.pauser(freeze.Under(s.initPID, s.tenant.Charge)).IfQuick(do)
 }
 
 // root returns the path by which the worker reaches the sandbox's root.

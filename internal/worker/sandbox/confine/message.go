@@ -48,8 +48,8 @@ type Features struct {
 	// HoldAllocations has fallocate, sendmsg and landlock_create_ruleset wait for the worker.
 	// Otherwise fallocate is not supported.
 	HoldAllocations bool
-	// HoldLastFiles, along with that, has each of DescriptorCalls wait too if it names one of a process's last descriptors.
-	HoldLastFiles bool
+	// Watched has the calls that may meet a limit stop for a tracer. They fail until there is one.
+	Watched bool
 	// ScratchBytes bounds the scratch space that is in memory.
 	ScratchBytes uint64
 	Processes    uint64

@@ -41,12 +41,6 @@ const newestCall = unix.SYS_FCHMODAT2
 // socketFamilies are confined by a network namespace. Others, such as AF_VSOCK, are not.
 var socketFamilies = []uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6}
 
-// DescriptorCalls take a descriptor first, and are what programs begin or end their use of one with.
-var DescriptorCalls = []uint32{
-	unix.SYS_CLOSE, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FCNTL, unix.SYS_LSEEK, unix.SYS_READ,
-	unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_GETDENTS64, unix.SYS_SETSOCKOPT, unix.SYS_GETSOCKNAME, unix.SYS_CONNECT, unix.SYS_BIND,
-}
-
 // Offsets in the kernel's struct seccomp_data. Arguments are the low halves, on a little-endian machine.
 const (
 	numberOffset       = 0
@@ -76,7 +70,7 @@ var CanHoldCalls = sync.OnceValue(func() bool {
 	return <-answer
 })
 
-func buildFilter(password uint64, features *Features, openFiles uint32) filter {
+func buildFilter(password uint64, features *Features) filter {
 	const namespaceFlags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 		unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
 	allow := verdict(unix.SECCOMP_RET_ALLOW)
@@ -99,7 +93,7 @@ func buildFilter(password uint64, features *Features, openFiles uint32) filter {
 		when(unix.BPF_JGT, newestCall, fail(unix.ENOSYS)),
 		// The filter cannot see clone3's flags. C libraries fall back on clone.
 		ifEqual(unix.SYS_CLONE3, fail(unix.ENOSYS)),
-		ifEqual(unix.SYS_CLONE, load(firstArgument), when(unix.BPF_JSET, namespaceFlags, fail(unix.EPERM)), allow),
+		ifEqual(unix.SYS_CLONE, load(firstArgument), when(unix.BPF_JSET, namespaceFlags, fail(unix.EPERM)), traced(features, MayBeRefused)),
 		ifEqual(unix.SYS_SOCKET, socket),
 		ifEqual(unix.SYS_SOCKETPAIR, socket),
 		// Init's limits pass to the next command, and under a worker that is not root it has the program's user id.
@@ -107,7 +101,8 @@ func buildFilter(password uint64, features *Features, openFiles uint32) filter {
 		// fallocate could fill the cache's disk in an instant.
 		ifEqual(unix.SYS_FALLOCATE, allocate),
 		ifEqual(unix.SYS_IOCTL, load(secondArgument), ifEqual(reserveSpace, fail(unix.EOPNOTSUPP)),
-			ifEqual(reserveSpace64, fail(unix.EOPNOTSUPP)), ifEqual(zeroRange, fail(unix.EOPNOTSUPP)), allow),
+			ifEqual(reserveSpace64, fail(unix.EOPNOTSUPP)), ifEqual(zeroRange, fail(unix.EOPNOTSUPP)),
+			ifEqual(unix.TIOCSPTLCK, traced(features, OpensTerminal)), allow),
 		// These can pass a descriptor to another sandbox, through a socket in the cache. The worker has to know.
 		ifEqual(unix.SYS_SENDMSG, ifInit, send),
 		ifEqual(unix.SYS_SENDMMSG, send),
@@ -116,13 +111,8 @@ func buildFilter(password uint64, features *Features, openFiles uint32) filter {
 		// These would flush the host's disks. Nothing that a sandbox writes needs it, so they just succeed.
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),
+		watchedCalls(features),
 	)
-	if features.HoldAllocations && features.HoldLastFiles {
-		hold := verdict(unix.SECCOMP_RET_USER_NOTIF)
-		for _, call := range DescriptorCalls { // a pipe is refused while one is still free
-			calls = append(calls, ifEqual(call, load(firstArgument), ifEqual(openFiles-1, hold), ifEqual(openFiles-2, hold), allow)...)
-		}
-	}
 	for _, call := range initsCalls {
 		calls = append(calls, ifEqual(call, ifInit, fail(unix.EPERM))...)
 	}

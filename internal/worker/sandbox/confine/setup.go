@@ -81,9 +81,8 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 		open.attachWorkspace()
 	}
 	open.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
-	openFiles, limitsErr := open.setLimits(features)
-	err = errors.Join(err, limitsErr)
-	open.restrictPrograms(password, features, openFiles)
+	err = errors.Join(err, open.setLimits(features))
+	open.restrictPrograms(password, features)
 	listener := -1
 	if features.HoldAllocations {
 		listener = own.listener
@@ -181,11 +180,13 @@ func (p *plan) raiseLoopback() error {
 	return nil
 }
 
-// setLimits lowers init's own rlimits, which programs inherit and cannot raise. It returns that on open files.
-func (p *plan) setLimits(features *Features) (uint32, error) {
-	const openFiles = 16384
+// setLimits lowers init's own rlimits, which programs inherit and cannot raise.
+func (p *plan) setLimits(features *Features) error {
 	limits := map[int]uint64{
 		unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_NPROC: features.Processes,
+	}
+	if features.Watched {
+		limits[unix.RLIMIT_NOFILE] = WatchedFiles() + 1
 	}
 	if features.DataBytes != 0 {
 		limits[unix.RLIMIT_DATA] = features.DataBytes
@@ -193,17 +194,16 @@ func (p *plan) setLimits(features *Features) (uint32, error) {
 	for resource, value := range limits {
 		var limit syscall.Rlimit
 		if err := syscall.Getrlimit(resource, &limit); err != nil {
-			return 0, os.NewSyscallError("getrlimit", err)
+			return os.NewSyscallError("getrlimit", err)
 		}
 		value = min(value, limit.Max)
-		limits[resource] = value
 		p.add(fmt.Sprint("set rlimit ", resource), unix.SYS_PRLIMIT64, 0, resource, &syscall.Rlimit{Cur: value, Max: value}, 0)
 	}
-	return uint32(limits[unix.RLIMIT_NOFILE]), nil
+	return nil
 }
 
 // restrictPrograms gives init what its programs must be born with, and hides it from them. It keeps its capabilities.
-func (p *plan) restrictPrograms(password uint64, features *Features, openFiles uint32) {
+func (p *plan) restrictPrograms(password uint64, features *Features) {
 	for capability := 0; ; capability++ {
 		if unix.Prctl(unix.PR_CAPBSET_READ, uintptr(capability), 0, 0, 0) != nil {
 			break // past the last that this kernel knows
@@ -212,7 +212,7 @@ func (p *plan) restrictPrograms(password uint64, features *Features, openFiles u
 	}
 	p.add("hide init", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	p.add("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
-	code := keep(p.arena, buildFilter(password, features, openFiles))
+	code := keep(p.arena, buildFilter(password, features))
 	flags := 0
 	if features.HoldAllocations {
 		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER

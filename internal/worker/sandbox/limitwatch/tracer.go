@@ -1,0 +1,201 @@
+package limitwatch
+
+import (
+	"errors"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+const (
+	traceOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACEVFORKDONE | unix.PTRACE_O_TRACECLONE |
+		unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_TRACESECCOMP | unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_EXITKILL
+	// callStop is the signal of a stop before or after a call.
+	callStop = unix.SIGTRAP | 0x80
+	// chargeEvery is how many stops are paid for at once.
+	chargeEvery = 256
+)
+
+// A tracer is the state of a Watch's own thread.
+type tracer struct {
+	*Watch
+	// threads has all but init, from their first stops.
+	threads map[int]*thread
+	// everyCall is nearLimit, once the threads have been told.
+	everyCall bool
+	// choseNumber is set once a program has asked for a high descriptor.
+	choseNumber bool
+	charged     time.Duration
+}
+
+type thread struct {
+	// call is the last that it was seen to begin.
+	call call
+	// vforking is set while it waits for its child's exec.
+	vforking bool
+}
+
+// A stop is what wait4 reports. It may also be the thread's end.
+type stop struct {
+	tid    int
+	status unix.WaitStatus
+}
+
+func (s stop) event() int { return int(s.status >> 16) }
+
+func newTracer(w *Watch) *tracer {
+	return &tracer{Watch: w, threads: map[int]*thread{}, charged: threadTime()}
+}
+
+func (t *tracer) run() {
+	defer t.charge()
+	var stops []stop
+	for count, alive := 0, true; alive; {
+		stops, alive = collect(stops[:0], 0)
+		for _, s := range stops {
+			t.handle(s)
+			if count++; count%chargeEvery == 0 {
+				t.charge()
+			}
+		}
+		select {
+		case p := <-t.pauses:
+			t.hold(p)
+		default:
+		}
+	}
+}
+
+// collect adds all the stops that there are, since the kernel reports the newest threads first and would starve the others.
+// It waits for the first, unless options says not to. alive is false once no thread is left.
+func collect(stops []stop, options int) (_ []stop, alive bool) {
+	for {
+		var s stop
+		var err error
+		// These flags leave out the worker's own children, and what its other threads trace.
+		switch s.tid, err = unix.Wait4(-1, &s.status, options|unix.WCLONE|unix.WNOTHREAD, nil); {
+		case errors.Is(err, unix.EINTR):
+		case s.tid <= 0:
+			return stops, err == nil
+		default:
+			stops, options = append(stops, s), unix.WNOHANG
+		}
+	}
+}
+
+// handle lets a thread go on from a stop. A request fails only for a thread that has been killed, which reports that next.
+func (t *tracer) handle(s stop) {
+	if !s.status.Stopped() {
+		delete(t.threads, s.tid)
+		return
+	}
+	request, signal := unix.PTRACE_CONT, unix.Signal(0)
+	if s.tid == t.options.Init { // it takes no signal, as when it is not traced
+		t.started.Store(true)
+		t.noteNearness()
+		_ = ptrace(request, s.tid, 0)
+		return
+	}
+	stopped := t.threads[s.tid]
+	if stopped == nil {
+		stopped = &thread{}
+		t.threads[s.tid] = stopped
+	}
+	stopped.vforking = s.event() == unix.PTRACE_EVENT_VFORK
+	switch event, why := s.event(), s.status.StopSignal(); {
+	case event == unix.PTRACE_EVENT_SECCOMP:
+		t.inspect(s.tid, stopped)
+		request = unix.PTRACE_SYSCALL // a fork that succeeds stops at its event first
+	case event == unix.PTRACE_EVENT_EXIT:
+		t.noteDescriptors(s.tid)
+	case event == unix.PTRACE_EVENT_STOP && why != unix.SIGTRAP: // it stays stopped until SIGCONT
+		_ = ptrace(unix.PTRACE_LISTEN, s.tid, 0)
+		return
+	case event != 0:
+	case why == callStop:
+		t.inspect(s.tid, stopped)
+	default:
+		if signal = why; signal == unix.SIGBUS {
+			t.noteIfFull()
+		}
+	}
+	if t.noteNearness(); t.everyCall {
+		request = unix.PTRACE_SYSCALL
+	}
+	_ = ptrace(request, s.tid, uintptr(signal))
+}
+
+// inspect looks at a thread that has stopped before or after a call.
+func (t *tracer) inspect(tid int, stopped *thread) {
+	var info struct { // struct ptrace_syscall_info
+		operation uint8
+		_         [23]byte
+		call      call
+		reason    uint32
+	}
+	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(tid), unsafe.Sizeof(info), uintptr(unsafe.Pointer(&info)), 0, 0)
+	switch result := int64(info.call.number); { // after a call, its result is in the number's place
+	case errno != 0:
+	case info.operation != unix.PTRACE_SYSCALL_INFO_EXIT:
+		stopped.call = info.call
+		if info.operation == unix.PTRACE_SYSCALL_INFO_SECCOMP {
+			t.prepareFor(info.reason)
+		}
+	case result < 0:
+		if what := t.refusal(tid, &stopped.call, unix.Errno(-result)); what != "" {
+			t.note(what)
+		}
+	}
+}
+
+// prepareFor is given the filter's reason for a stop.
+func (t *tracer) prepareFor(reason uint32) {
+	switch reason {
+	case confine.ChoosesDescriptor:
+		for tid := range t.threads {
+			t.noteDescriptors(tid)
+		}
+		t.choseNumber = true
+		t.nearLimit.Store(true)
+	case confine.OpensTerminal:
+		t.countTerminals()
+	}
+}
+
+func (t *tracer) noteNearness() {
+	if !t.everyCall && t.nearLimit.Load() {
+		t.everyCall = true
+		t.interruptAll()
+	}
+}
+
+// interruptAll has each thread stop before it runs its program again.
+func (t *tracer) interruptAll() {
+	for tid := range t.threads {
+		if ptrace(unix.PTRACE_INTERRUPT, tid, 0) != nil {
+			delete(t.threads, tid) // an exec has given it its leader's id
+		}
+	}
+}
+
+func (t *tracer) charge() {
+	now := threadTime()
+	t.options.Charge(now - t.charged)
+	t.charged = now
+}
+
+func threadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // every kernel has this clock
+	return time.Duration(now.Nano())
+}
+
+func ptrace(request, tid int, data uintptr) error {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), 0, data, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
