@@ -116,6 +116,9 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 		}
 	}
 	run := &liveRun{spec: request.Spec, admission: admission}
+	leader := &dismissal{Sequencer: host.Sequencer, direct: w.sequencer, run: run}
+	host.Sequencer = leader
+	defer leader.end()
 	if !request.Operator && !request.Restart {
 		run.shownTo = request.Spec.GetTenant()
 	}

@@ -157,6 +157,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A reserved tree parked another tenant for good](reserved-tree-parks-others.md) | load | fixed |
 | [A hung run came to reserve](hung-run-reserves.md) | load | fixed |
 | [A tenant's only run was refused](lone-run-refused.md) | load | fixed |
+| [A run that was killed for fairness lost its log](dismissed-run-loses-its-log.md) | ledger | fixed |
 | [A minute of overload collapsed the cluster](overload-never-ends.md) | load | fixed |
 | [Long runs were killed for a flood](long-runs-killed-beside-flood.md) | load | fixed |
 | [A run that was stopped in a typed call held the whole lockfile](stopped-edit-holds-the-lockfile.md) | load | fixed |

@@ -10,3 +10,7 @@
 The other tenant's commits can now wait 10 s or more where they waited one. Wider holds [came later](wide-reserve-is-killed.md).
 
 **Test.** `faults/reservations/advised-reserve-is-killed.sh` and `TestARunThatReservesAFewFilesIsKilledOnlyForAShareThatIsLacking`.
+
+**On a busy cluster** such a holder was still killed, since the other tenant then did lag. It is now aborted like any other. That alone landed 6 of 8 runs: the others were aborted five times, and killed on their sixth attempt.
+The promise has runs that rewrite one file fall due in turn, so a sixth attempt that holds a few files now keeps its turn against those (`hasTurnBefore`).
+It is still killed for a merged edit that it holds up, or once it is overdue. The test is `faults/reservations/advised-reserve-is-killed-when-busy.sh`.

@@ -73,7 +73,7 @@ func TestAHungHolderYieldsThoughNothingElseLands(t *testing.T) {
 	}
 }
 
-func TestARunThatReservesAFewFilesIsKilledOnlyForAShareThatIsLacking(t *testing.T) {
+func TestARunThatReservesAFewFilesIsAbortedOnlyForAShareThatIsLacking(t *testing.T) {
 	setUp := func() (c *cluster, holder *agent, parked *answer) {
 		c = settled(t)
 		c.setTenant(&api.Tenant{Name: "other"})
@@ -88,10 +88,11 @@ func TestARunThatReservesAFewFilesIsKilledOnlyForAShareThatIsLacking(t *testing.
 	c.pass(9 * time.Second)
 	holder.submit(nil).commits()
 
-	c, _, parked := setUp()
+	c, holder, parked := setUp()
 	c.flow(2, map[string]int{"other": 5})
-	same(t, c.reason("holder"), api.ReasonFairness)
 	parked.commits()
+	holder.check().is(pb.Response_CONFLICT)
+	holder.began(holder.retry("a", nil, files("a", "b", "c"))).submit(nil).commits()
 
 	c, holder, _ = setUp()
 	c.pass(11 * time.Second)

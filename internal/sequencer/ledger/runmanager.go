@@ -25,6 +25,7 @@ func (rm *runManager) getRun(c *call, get *pb.GetRun) {
 	case !get.Wait:
 		rm.answer(c, &pb.Response{Runs: []*api.LiveRun{describe(r)}})
 	default:
+		r.dismissible = r.dismissible || get.Dismissible
 		rm.watch(r, c)
 	}
 }

@@ -63,7 +63,9 @@ type run struct {
 	finished  bool              // an attempt has run to its end
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
 	lostToOthers, losing bool
+	dismissible          bool   // its worker listens: see dismiss.go
 	submitted            uint32 // the last attempt whose commit could have been held
+	dismissedMs          uint32 // by the clock of the term, which may wrap
 	watchers             []*call
 	imported             map[keys.Key]bool
 	publication          *publication

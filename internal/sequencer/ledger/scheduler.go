@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
@@ -28,6 +27,6 @@ type scheduler struct {
 type schedulerHooks struct {
 	decide      func(*call)
 	try         func(*run, *call) *pb.Response
-	killRun     func(r *run, reason, detail string) *api.Receipt
+	dismiss     func(r *run, detail string)
 	countQueued func()
 }

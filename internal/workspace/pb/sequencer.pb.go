@@ -3108,7 +3108,9 @@ type GetRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Answer only once it has ended, or WAITING.
-	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// With wait: the caller is the run's worker. FORBIDDEN asks it to end the run as killed for fairness, with error as the detail.
+	Dismissible   bool `protobuf:"varint,3,opt,name=dismissible,proto3" json:"dismissible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3153,6 +3155,13 @@ func (x *GetRun) GetRun() string {
 func (x *GetRun) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *GetRun) GetDismissible() bool {
+	if x != nil {
+		return x.Dismissible
 	}
 	return false
 }
@@ -3817,10 +3826,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0fcommitted_bytes\x18\x10 \x01(\x04R\x0ecommittedBytesJ\x04\b\x0e\x10\x0f\"?\n" +
 	"\aGetHead\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\bR\x03pin\x12\"\n" +
-	"\fcloses_fence\x18\xbe\x01 \x01(\bR\vclosesFence\".\n" +
+	"\fcloses_fence\x18\xbe\x01 \x01(\bR\vclosesFence\"P\n" +
 	"\x06GetRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"5\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12 \n" +
+	"\vdismissible\x18\x03 \x01(\bR\vdismissible\"5\n" +
 	"\tAwaitLoss\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"D\n" +
