@@ -29,6 +29,19 @@ func (c *Client) SaveSnapshot(scratch []byte, keep []string) (string, error) {
 	return string(f[0]), nil
 }
 
+// WhileOthersPause calls save while the sandbox's other processes stand still, so that what it packs and the snapshot that it
+// takes are of one moment. save may make one call, on the Snapshotter that it is given. The client's other calls wait.
+func (c *Client) WhileOthersPause(save func(Snapshotter) (id string, err error)) (string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := &Client{socket: c.socket, reader: c.reader, writer: c.writer}
+	if err := held.do("pause_others"); err != nil {
+		return "", err
+	}
+	defer func() { _ = held.do("resume_others") }() // the end of the connection does that too
+	return save(held)
+}
+
 // SavedScratch implements Snapshotter.
 func (c *Client) SavedScratch() ([]byte, error) {
 	f, err := c.call(1, "saved_scratch")

@@ -47,6 +47,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [keeping-work-whole](keeping-work-whole.md) | Who may pay for a stale read, and what does a run keep in the middle of a repair? |
 | [snapshots](snapshots.md) | How does work outlive its run or its worker, and land only once? *Its moves are superseded by handing-over-a-branch* |
 | [one-value-for-a-runs-work](one-value-for-a-runs-work.md) | How does no way of saving or beginning a branch leave out part of its work? |
+| [a-snapshot-of-one-moment](a-snapshot-of-one-moment.md) | How are a sandbox's folders and its branch saved together, while programs run? |
 | [handing-over-a-branch](handing-over-a-branch.md) | How does an open branch move, so that no failure of the move costs its work? |
 | [reading-and-writing-a-branch](reading-and-writing-a-branch.md) | How does a caller get an open branch's exact bytes, when output is masked? |
 | [an-id-has-a-kind](an-id-has-a-kind.md) | Which requests may an earlier run's receipt answer? |

@@ -32,7 +32,7 @@ var ScratchFolders = []string{"/tmp", "/home/agent", SharedMemory}
 
 // Take saves the branch's effects and reads, and some scratch folders or files, and returns the snapshot's id.
 // Each must be in /tmp, $HOME or the workspace, where it stands for the files that .gitignore ignores. Any symbolic links
-// that lead to it are saved too.
+// that lead to it are saved too. Other processes are paused while folders outside the workspace are saved.
 func Take(branch agent.Snapshotter, keep ...string) (id string, err error) {
 	var outside, inside []string
 	add := func(path string) (own bool) {
@@ -57,13 +57,25 @@ func Take(branch agent.Snapshotter, keep ...string) (id string, err error) {
 			add(link) // every sandbox has the others
 		}
 	}
-	var archive bytes.Buffer
-	if len(outside) > 0 {
+	if len(outside) == 0 {
+		return branch.SaveSnapshot(nil, inside)
+	}
+	save := func(branch agent.Snapshotter) (string, error) {
+		var archive bytes.Buffer
 		if err := Pack(&archive, outside); err != nil {
 			return "", err
 		}
+		return branch.SaveSnapshot(archive.Bytes(), inside)
 	}
-	return branch.SaveSnapshot(archive.Bytes(), inside)
+	if client, inSandbox := branch.(pauser); inSandbox {
+		return client.WhileOthersPause(save)
+	}
+	return save(branch)
+}
+
+// A pauser is an *agent.Client, or a type that embeds one.
+type pauser interface {
+	WhileOthersPause(save func(agent.Snapshotter) (string, error)) (string, error)
 }
 
 // resolve returns the path that a name leads to, and those of the symbolic links on the way.

@@ -49,7 +49,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	server.Receiving = m.run.admission.Receiving
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
-		Branch: c.Mount, Socket: func(connection io.ReadWriteCloser) { server.Serve(connection) },
+		Branch: c.Mount, Socket: func(connection io.ReadWriteCloser) { server.Serve(connection) }, Pausing: server,
 		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
 		Limits: c.Limits, Room: c.Room, ScratchChecked: c.ScratchChecked,
 	}

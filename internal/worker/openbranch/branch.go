@@ -38,6 +38,7 @@ type Branch struct {
 	Extend func(ctx context.Context, more time.Duration) (time.Duration, error)
 
 	socketOnly bool
+	still      sync.Mutex // see pauseInTurn. It is taken before mu
 
 	mu      sync.Mutex
 	changed chan struct{} // closed, and replaced, whenever a field changes

@@ -66,6 +66,7 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 			linked.Store(false)
 			return restarted
 		}
+		command.Pausing = &pauseInTurn{still: &b.still, server: command.Pausing}
 		typedCalls := command.Socket
 		command.Socket = func(conn io.ReadWriteCloser) {
 			// Nothing else runs in the sandbox until the supervisor has connected.
@@ -128,7 +129,11 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 		}
 		conflict, message := b.conflict, b.pending.message
 		if b.mayBeRepaired(l) {
-			b.unlocked(func() { conflict = l.open.Commit(message) })
+			b.unlocked(func() {
+				b.still.Lock()
+				defer b.still.Unlock()
+				conflict = l.open.Commit(message)
+			})
 		}
 		if conflict == nil {
 			l.last = true

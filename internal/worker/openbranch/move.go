@@ -101,6 +101,10 @@ func (b *Branch) leave(l *link) bool {
 	asked, calls, untold := b.move, b.saveCalls(), b.moveNotice
 	b.moving = true
 	b.unlocked(func() {
+		if committing == nil { // or else the commit has its turn already
+			b.still.Lock()
+			defer b.still.Unlock()
+		}
 		if asked.err = l.open.Move(calls, untold, asked.send); asked.err != nil {
 			l.sandbox.resume()
 		}

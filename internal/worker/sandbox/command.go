@@ -29,6 +29,8 @@ type Command struct {
 	// Socket serves one connection to $BRANCHYARD_SOCKET, on a goroutine of its own. The sandbox bounds
 	// the connections, closes them when the program ends, and waits for every call to return. Each is a *poller.Conn.
 	Socket func(io.ReadWriteCloser)
+	// Pausing, if set, is told how to pause the sandbox before the program starts.
+	Pausing Pausing
 	// Proxy serves one connection to $HTTPS_PROXY in the same way. If it is nil, there is no proxy.
 	Proxy func(context.Context, net.Conn)
 

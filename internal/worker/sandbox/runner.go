@@ -139,6 +139,9 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if command.Started != nil {
 		command.Started(&sleeperProbe{group: s.group})
 	}
+	if command.Pausing != nil {
+		command.Pausing.SetPauser(s)
+	}
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
 	}

@@ -10,7 +10,7 @@ import (
 
 // The verbs of agent.Snapshotter, for a Branch that implements it.
 func init() {
-	addSnapshotVerb("snapshot", anyNumber, func(s agent.Snapshotter, f fields) (fields, error) {
+	addSnapshotVerb(snapshotVerb, anyNumber, func(s agent.Snapshotter, f fields) (fields, error) {
 		if len(f) == 0 {
 			return nil, invalid(errors.New("snapshot takes an archive, which may be empty, and any paths"))
 		}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 )
@@ -51,6 +52,7 @@ type Server struct {
 	Receiving func() (done func())
 	// Refused, unless nil, hears of each error that a call is answered with.
 	Refused func(error)
+	pauser  freeze.Pauser
 	// One large request or reply is in memory at a time, however many connections there are.
 	large sync.Mutex
 
@@ -78,6 +80,8 @@ func (s *Server) Serve(connection io.ReadWriter) {
 	}
 	defer decide(true)
 	defer meter.reset()
+	var paused pause
+	defer paused.end()
 	for {
 		request, err := agent.ReadFrame(reader, maxRequestFields, maxRequestBytes)
 		if errors.Is(err, agent.ErrProtocol) {
@@ -88,7 +92,18 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		if err != nil {
 			return
 		}
-		reply, stake := s.call(string(request[0]), request[1:], connection, meter)
+		if string(request[0]) != snapshotVerb {
+			paused.end()
+		}
+		reply, stake := s.call(string(request[0]), request[1:], connection, meter, &paused)
+		if string(request[0]) != pauseVerb {
+			paused.end()
+		} else if paused.resume != nil { // it keeps its turn
+			if send(connection, reply) != nil {
+				return
+			}
+			continue
+		}
 		unread = stillUnread(unread) // before another reply hides that
 		sent, err := s.deliver(reply, connection, meter)
 		for _, k := range unread {
@@ -112,7 +127,7 @@ func (s *Server) Serve(connection io.ReadWriter) {
 }
 
 // call answers a request. It has a stake if the reply must be heard.
-func (s *Server) call(verb string, arguments fields, connection io.Writer, meter *meter) (fields, *stake) {
+func (s *Server) call(verb string, arguments fields, connection io.Writer, meter *meter, paused *pause) (fields, *stake) {
 	if verb == waitVerb {
 		return s.receiveWait(arguments, connection, meter)
 	}
@@ -121,6 +136,12 @@ func (s *Server) call(verb string, arguments fields, connection io.Writer, meter
 	switch verb {
 	case receiveVerb:
 		return s.receive(arguments, connection)
+	case pauseVerb:
+		var err error
+		*paused, err = s.pauseOthers(arguments, connection)
+		return replyOf(nil, err), nil
+	case resumeVerb: // as any call does
+		return replyOf(nil, nil), nil
 	case onExitVerb:
 		return s.acknowledgeOnExit(arguments, connection), nil
 	case acknowledgeVerb:

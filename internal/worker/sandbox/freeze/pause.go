@@ -89,24 +89,36 @@ func (n *Namespace) takeTurn() (end func()) {
 
 func (n *Namespace) try(patience time.Duration, do func()) error {
 	defer n.takeTurn()()
-	stopped, release := make(chan error), make(chan struct{})
+	release, err := n.seize(patience, n.init)
+	if err == nil {
+		defer release()
+		do()
+	}
+	return err
+}
+
+// seize stops every process but init and one that is spared. The caller has the turn.
+func (n *Namespace) seize(patience time.Duration, spared int) (release func(), err error) {
+	stopped, released := make(chan error), make(chan struct{})
 	tracer := onDoomedThread(func() {
 		start := threadTime()
-		err := n.stop(time.Now().Add(patience))
+		err := n.stop(time.Now().Add(patience), spared)
 		n.charge(threadTime() - start)
 		stopped <- err
-		<-release
+		<-released
 	})
-	// When a tracer ends, the kernel lets its threads go on, each with any signal that it was about to take.
-	defer awaitEnd(tracer)
-	defer close(release)
+	release = func() { // when a tracer ends, the kernel lets its threads go on, each with any signal that it was about to take
+		close(released)
+		awaitEnd(tracer)
+	}
 	for {
 		select {
 		case err := <-stopped:
-			if err == nil {
-				do()
+			if err != nil {
+				release()
+				return nil, err
 			}
-			return err
+			return release, nil
 		case <-time.After(reapEvery):
 			// An exec waits until the process's other threads are reaped, and the tracer may be waiting for the exec.
 			reapThreads(int(n.seizing.Load()))
@@ -114,11 +126,11 @@ func (n *Namespace) try(patience time.Duration, do func()) error {
 	}
 }
 
-func (n *Namespace) stop(deadline time.Time) error {
-	still := map[int]bool{n.init: true}
+func (n *Namespace) stop(deadline time.Time, spared int) error {
+	still := map[int]bool{n.init: true, spared: true}
 	var last []int
 	for sweeps, wereStill := 0, false; time.Now().Before(deadline); sweeps++ {
-		threads, areStill, err := n.sweep(still)
+		threads, areStill, err := n.sweep(still, spared)
 		if err != nil || (wereStill && areStill && slices.Equal(threads, last)) {
 			return err
 		}
@@ -130,8 +142,9 @@ func (n *Namespace) stop(deadline time.Time) error {
 }
 
 // sweep tells threads to stop, and reports whether all have. It notes the same of each process in still.
-func (n *Namespace) sweep(still map[int]bool) (threads []int, all bool, err error) {
+func (n *Namespace) sweep(still map[int]bool, spared int) (threads []int, all bool, err error) {
 	members, err := n.processes()
+	members = slices.DeleteFunc(slices.Clone(members), func(pid int) bool { return pid == spared })
 	all, err = true, unlessGone(err) // once init has ended, no thread returns to its program
 	for i := 0; err == nil && i < len(members); i++ {
 		pid, parent, own := members[i], 0, []int(nil)
@@ -146,18 +159,19 @@ func (n *Namespace) sweep(still map[int]bool) (threads []int, all bool, err erro
 
 func (n *Namespace) stopProcess(pid int) (threads []int, all bool, err error) {
 	n.seizing.Store(int64(pid))
+	_, held := holding.Load(n.init)
 	threads, err = threadsOf(pid)
 	all = len(threads) > 0 // one that has just gone may have left a child
 	for i := 0; err == nil && i < len(threads); i++ {
 		var stopped bool
-		stopped, err = stopThread(threads[i])
+		stopped, err = stopThread(threads[i], held)
 		all = all && stopped
 	}
 	return threads, all, err
 }
 
-// stopThread tells a thread to stop, and reports whether it has stopped or ended.
-func stopThread(tid int) (stopped bool, err error) {
+// stopThread tells a thread to stop, and reports whether it has stopped or ended. held says that PauseAllBut may have it.
+func stopThread(tid int, held bool) (stopped bool, err error) {
 	var refusal error
 	if unix.PtraceInterrupt(tid) != nil { // it is not yet attached
 		if refusal = unix.PtraceSeize(tid); refusal == nil {
@@ -165,7 +179,7 @@ func stopThread(tid int) (stopped bool, err error) {
 		}
 	}
 	switch state, _, err := stateOf(tid); {
-	case err != nil, state == zombie, state == gone:
+	case err != nil, state == zombie, state == gone, held && refusal != nil && state == traced:
 		return true, err
 	case errors.Is(refusal, unix.EPERM) && !attachedAfterAll(tid):
 		return false, fmt.Errorf("ptrace: %w", refusal)

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -88,6 +89,34 @@ for _ in range(3): subprocess.Popen([sys.executable, '-Sc', again, again])`,
 				time.Sleep(time.Duration(pauses%10) * 200 * time.Microsecond)
 			}
 		})
+	}
+}
+
+func TestOneProcessGoesOnWhileTheOthersArePaused(t *testing.T) {
+	n, marks, input, output := start(t, `
+subprocess.Popen(['sh', '-c', 'while :; do /bin/echo >&2; done']); print()
+for line in sys.stdin: print()`)
+	members, err := n.processes()
+	if err != nil {
+		t.Fatal(err)
+	}
+	isInitsChild := func(pid int) bool { _, parent, _ := stateOf(pid); return parent == n.init }
+	for range 20 {
+		resume, err := n.PauseAllBut(members[slices.IndexFunc(members, isInitsChild)])
+		if err != nil {
+			t.Fatal(err)
+		}
+		before := marks()
+		if err := n.During(func() {}); err != nil {
+			t.Errorf("a pause within it: %v", err)
+		}
+		_, _ = io.WriteString(input.(io.Writer), "\n")
+		if _, err := output.ReadString('\n'); err != nil || marks() != before {
+			t.Errorf("the others wrote %d bytes, and the one that was spared answered with %v", marks()-before, err)
+		}
+		for resume(); marks() == before; {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
