@@ -34,8 +34,10 @@ func (p *pause) end() {
 func (s *Server) pauseOthers(arguments fields, connection io.Writer) (p pause, err error) {
 	var peer *unix.Ucred
 	useSocket(connection, func(fd int) { peer, _ = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED) }) // or it is nil
-	if len(arguments) > 0 || peer == nil || s.pauser == nil {
-		return p, invalid(errors.New(pauseVerb + " takes no arguments, and works only in a sandbox"))
+	if len(arguments) > 0 {
+		return p, invalid(errors.New(pauseVerb + " takes no arguments"))
+	} else if peer == nil || s.pauser == nil {
+		return p, invalid(errors.New("only an agent's sandbox pauses for a snapshot, and a check cannot take one"))
 	}
 	if p.resume, err = s.pauser.PauseAllBut(int(peer.Pid)); err != nil {
 		return p, fmt.Errorf("the worker cannot pause the sandbox's other processes: %w", err)
