@@ -279,6 +279,7 @@ func TestDashboardShowsOutagesAndRecovers(t *testing.T) {
 	each("stop", "store-1", "store-2", "store-3")
 	b.await("#contended", "Unknown")
 	b.await("#node-store-3", "down")
+	b.await("#outage", "runs that need them cannot land")
 	contains(t, b.text("#node-store-3 [data-label=Lag]"), "unknown")
 	b.fits("no-stores")
 	recovers()

@@ -107,6 +107,12 @@ func TestAnIDStandsOnlyForRequestsOfItsKind(t *testing.T) {
 		repeat(queued, first, true)
 	}
 
+	c.ok("tenant", "set", "red")
+	c.ok("import", lines, "--id=imported", "--tenant=default")
+	for _, args := range [][]string{{"run", "--id=made-a", "true"}, {"run", "--queue", "--id=made-a", "true"}, {"import", "--id=imported", lines}} {
+		c.ok(slices.Insert(slices.Clone(args), 1, "--tenant=default")...)
+		contains(t, c.try(slices.Insert(args, 1, "--tenant=red")...).stderr, "another tenant's run")
+	}
 	contains(t, c.exits(0, "run", "--id=made-a", "--", "touch", "other").stderr, "nothing was started", "touch made-a")
 	if first, again := c.exits(0, "import", lines, "--id=twice"), c.exits(0, "import", lines, "--id=twice"); first.stderr != "" || again.stderr == "" {
 		t.Errorf("an import said %q, and its repeat %q", first.stderr, again.stderr)

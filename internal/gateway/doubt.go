@@ -118,7 +118,7 @@ func (e *execution) refuseUnlessQueued(ctx context.Context, refusal error) (*api
 	if _, listed := g.queue.Lookup(e.doubt.tenant, e.doubt.id); !listed {
 		return nil, refusal
 	}
-	switch end, err := g.findRepeated(ctx, e.caller, e.kind, e.doubt.id); {
+	switch end, err := g.findRepeated(ctx, e.caller, e.Kind, e.doubt.id); {
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		return nil, refusal
 	case err != nil:

@@ -159,7 +159,7 @@ func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResu
 	} else if !canQueue(spec) {
 		return nil, invalid("only a run with a command can be queued")
 	}
-	kind := summary.KindOfSpec(spec)
+	kind := summary.KindOfSpec(spec).For(spec.Tenant)
 	end, live, owner, err := g.AnyRun(ctx, tenant.Name, spec.Id)
 	switch {
 	case err != nil:
@@ -188,7 +188,7 @@ func (g *gateway) queueTaken(ctx context.Context, who *caller, kind summary.Kind
 
 // joinTaken is queueTaken for a request that may wait for its receipt.
 func (e *execution) joinTaken(ctx context.Context) (*api.RunResult, error) {
-	result, err := e.gateway.queueTaken(ctx, e.caller, e.kind, e.Request.Spec.Id)
+	result, err := e.gateway.queueTaken(ctx, e.caller, e.Kind, e.Request.Spec.Id)
 	switch {
 	case err != nil:
 		return nil, err
@@ -349,7 +349,7 @@ func (e *execution) joinQueued(ctx context.Context) (*api.RunResult, error) {
 	if live == nil {
 		return nil, err
 	}
-	if err := e.caller.asking(e.kind).Repeats(id, nil, live); err != nil {
+	if err := e.caller.asking(e.Kind).Repeats(id, nil, live); err != nil {
 		return nil, err
 	}
 	return e.awaitQueued(ctx)
@@ -365,7 +365,7 @@ func (e *execution) awaitQueued(ctx context.Context) (*api.RunResult, error) {
 	if err != nil {
 		return nil, afterAcceptance(err)
 	}
-	if err := e.caller.asking(e.kind).Repeats(id, end.Receipt, nil); err != nil { // another got in as this was being queued
+	if err := e.caller.asking(e.Kind).Repeats(id, end.Receipt, nil); err != nil { // another got in as this was being queued
 		return nil, err
 	}
 	return e.resultOfEnd(ctx, end)

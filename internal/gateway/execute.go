@@ -34,7 +34,6 @@ type execution struct {
 	gateway *gateway
 	caller  *caller
 	dispatch.Run
-	kind  summary.Kind
 	place runPlace
 	// The last that was given the run.
 	worker *worker
@@ -80,7 +79,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	quotas := g.quotas.of(owned.Owner())
 	refusal := cmp.Or(checkLimits(spec, tenant), checkImage(who, spec, tenant),
 		checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
-	kind := summary.KindOfSpec(spec)
+	kind := summary.KindOfSpec(spec).For(spec.Tenant)
 	var overflow *api.RunSpec
 	if who.queuesIfBusy && canQueue(spec) && spec.SizeVT() <= limits.QueuedSpecSize {
 		overflow = spec
@@ -92,12 +91,12 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
 		return &execution{
-			gateway: g, caller: who, kind: kind, overflow: overflow, doubt: g.doubt(tenant.Name, spec.Id, refusal),
-			Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{Spec: named, Detach: request.Detach}},
+			gateway: g, caller: who, overflow: overflow, doubt: g.doubt(tenant.Name, spec.Id, refusal),
+			Run: dispatch.Run{Kind: kind, Resent: request.Resent, Request: pb.Execute{Spec: named, Detach: request.Detach}},
 		}, nil
 	}
 	spec.Tenant = tenant.Name
-	return &execution{gateway: g, caller: who, kind: kind, overflow: overflow, place: place, Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{
+	return &execution{gateway: g, caller: who, overflow: overflow, place: place, Run: dispatch.Run{Kind: kind, Resent: request.Resent, Request: pb.Execute{
 		Spec: spec, Detach: request.Detach, Operator: operator, Reviewed: who.operator && spec.Apply != nil, ConfigEpoch: who.roster.config.Epoch,
 		MayQueue: overflow != nil,
 	}}}, nil
@@ -150,7 +149,7 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 		}
 		e.doubt = e.gateway.doubt(spec.Tenant, spec.Id, err)
 	}
-	end, err := e.gateway.settle(ctx, e.caller.asking(e.kind), e.doubt, !e.Request.Detach)
+	end, err := e.gateway.settle(ctx, e.caller.asking(e.Kind), e.doubt, !e.Request.Detach)
 	switch {
 	case err != nil:
 		result, err := e.queueInstead(ctx, err)

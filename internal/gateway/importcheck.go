@@ -182,7 +182,7 @@ func (g *gateway) importOnWorker(
 		return nil, err
 	}
 	spec.Apply = &api.Apply{Imported: encoded} // which no client may send
-	e.Request.Operator, e.kind = early.rules.Operator, summary.KindOfSpec(spec)
+	e.Request.Operator, e.Kind = early.rules.Operator, summary.KindOfSpec(spec).For(header.Tenant)
 	ended, err := e.run(ctx)
 	if err != nil {
 		return nil, err

@@ -47,6 +47,13 @@ type ownRequest struct {
 	resend
 }
 
+func (r ownRequest) kind() summary.Kind {
+	if r.operators {
+		return summary.KindOf(r.summary)
+	}
+	return summary.KindOf(r.summary).For(r.tenant)
+}
+
 // ended is the error of a call that found its run over.
 type ended struct{ receipt *api.Receipt }
 
@@ -94,7 +101,7 @@ func (g *gateway) begin(ctx context.Context, who *caller, request ownRequest) (r
 	run, receipt, err := g.accept(who, request)
 	if _, isRefusal := errors.AsType[refused](err); isRefusal {
 		var end *pb.End
-		end, err = g.settle(ctx, who.asking(summary.KindOf(request.summary)), g.doubt(request.tenant, request.id, err), true)
+		end, err = g.settle(ctx, who.asking(request.kind()), g.doubt(request.tenant, request.id, err), true)
 		receipt = end.GetReceipt()
 	}
 	return run, receipt, err
@@ -182,7 +189,7 @@ func (g *gateway) accept(who *caller, request ownRequest) (*ownRun, *api.Receipt
 	case pb.Response_FENCED:
 		return nil, nil, unavailable("%s has lost its lease", g.node.Name)
 	}
-	end, found, err := g.Despite(lease, tenant, id, who.asking(summary.KindOf(request.summary)), true)
+	end, found, err := g.Despite(lease, tenant, id, who.asking(request.kind()), true)
 	if err == nil && !found {
 		err = unavailable("%s cannot find the earlier run %s", g.node.Name, id)
 	}

@@ -60,6 +60,8 @@ type Run struct {
 	Finder
 	Sender  Sender
 	Request pb.Execute
+	// Kind is the request's, if its spec does not say all of that.
+	Kind summary.Kind
 	// Resent says that the run is likely to be live. As a duplicate it would take a turn at a worker, and count as its tenant's backlog.
 	Resent bool
 	// A worker fell silent, and may yet accept the run. A later refusal would prove nothing.
@@ -79,7 +81,7 @@ type Answer struct {
 func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 	spec := r.Request.Spec
 	r.Request.Digest = Digest(&r.Request)
-	index, asker := r.Index, Asker{r.Sender.Owns, summary.KindOfSpec(spec)}
+	index, asker := r.Index, Asker{r.Sender.Owns, cmp.Or(r.Kind, summary.KindOfSpec(spec))}
 	for placement := range maxPlacements {
 		end, absentAt, err := r.StoredEnd(spec.Tenant, spec.Id, index)
 		switch {

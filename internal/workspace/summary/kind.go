@@ -15,6 +15,8 @@ type Kind struct {
 	does string
 	// dry is nil if that was not recorded.
 	dry *bool
+	// tenant is empty for a request that names none.
+	tenant string
 }
 
 const command = "run"
@@ -28,25 +30,31 @@ const (
 var dryness = map[bool]*bool{false: new(false), true: new(true)}
 
 // KindOf returns the kind of a run that is not dry, by its summary.
-func KindOf(summary string) Kind { return Kind{does(summary), dryness[false]} }
+func KindOf(summary string) Kind { return Kind{does: does(summary), dry: dryness[false]} }
 
 // KindOfCommand returns the kind of a run that has a command.
-func KindOfCommand(dry bool) Kind { return Kind{command, dryness[dry]} }
+func KindOfCommand(dry bool) Kind { return Kind{does: command, dry: dryness[dry]} }
 
 // KindOfSpec returns a request's kind.
 func KindOfSpec(spec *api.RunSpec) Kind {
 	if !spec.Open && len(spec.Command)+len(spec.InlineScript) > 0 { // a worker gives an open branch a command
 		return KindOfCommand(spec.DryRun)
 	}
-	return Kind{does(Of(spec, nil)), dryness[spec.DryRun]}
+	return Kind{does: does(Of(spec, nil)), dry: dryness[spec.DryRun]}
+}
+
+// For returns the kind of a request that names a tenant. The operator sees every tenant's runs, but asked for that one's.
+func (k Kind) For(tenant string) Kind {
+	k.tenant = tenant
+	return k
 }
 
 // KindOfRun returns the kind of a run that has a receipt, or else is live.
 func KindOfRun(receipt *api.Receipt, live *api.LiveRun) Kind {
 	if receipt == nil {
-		return Kind{does(live.Summary), live.DryRun}
+		return Kind{does(live.Summary), live.DryRun, live.Tenant}
 	}
-	kind := Kind{does(receipt.Summary), receipt.DryRun}
+	kind := Kind{does(receipt.Summary), receipt.DryRun, receipt.Tenant}
 	switch {
 	case receipt.Outcome == api.Committed:
 		kind.dry = dryness[false]
@@ -97,12 +105,15 @@ type UsedError struct {
 }
 
 func (e UsedError) Error() string {
+	if e.Asked.tenant != "" && e.Asked.tenant != e.Earlier.tenant {
+		return fmt.Sprintf("the id %q belongs to another tenant's run", e.ID)
+	}
 	return fmt.Sprintf("the id %q was used for another kind of request (%v), so this one (%v) was not made: give it a new id", e.ID, e.Earlier, e.Asked)
 }
 
 // Repeats returns a UsedError unless a request of this kind may repeat the one that first had its id.
 func (k Kind) Repeats(id string, earlier Kind) error {
-	if k.does != earlier.does || earlier.dry != nil && *k.dry != *earlier.dry {
+	if k.does != earlier.does || earlier.dry != nil && *k.dry != *earlier.dry || k.tenant != "" && k.tenant != earlier.tenant {
 		return UsedError{id, earlier, k}
 	}
 	return nil
