@@ -137,6 +137,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [cold-checks](cold-checks.md) | Why does a check start cold, and what may agents share? *It supersedes much of the entries before and after it* |
 | [go-cache-program](go-cache-program.md) | How do agents share Go's cache, but not packages that were built from other headers? |
 | [what-runs-share](what-runs-share.md) | Which caches can runs share without changing what another lands, and which outlast a power cut? |
+| [review-of-tests-changed-since-0.5](review-of-tests-changed-since-0.5.md) | Is the successor of each changed test as strict? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? Superseded by the next |
 | [the-real-git-on-a-lazy-repository](the-real-git-on-a-lazy-repository.md) | How does the real git run on a workspace that has no tree hashes? |
 | [trees-that-other-programs-open](trees-that-other-programs-open.md) | How is a listing recorded when a program reads git's objects by itself? |

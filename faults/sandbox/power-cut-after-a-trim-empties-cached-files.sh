@@ -5,11 +5,8 @@
 # Breaks: docs/sandbox.md#the-build-cache. CONTROL=1 syncs the disk before the cut.
 # Other cases: written restarted stopped killed
 . "$(dirname "$0")/../lib.sh"
-disk=$T/cluster/data/worker-1
-trap 'by down >/dev/null 2>&1; umount -l "$disk" 2>/dev/null; clean' EXIT
-up; must by node stop worker-1
-truncate -s 500M image; must mkfs.ext4 -q image; must mount -o loop image "$disk"
-must by node start worker-1
+. "$LIB/powercut.sh"
+up; own_disk
 must by tenant set red --cache 20MiB
 run() { by run --tenant red -- sh -ec "$1"; }
 trimmed() { [ -z "$(find "$disk" -name large 2>/dev/null)" ]; }
@@ -32,16 +29,10 @@ esac
 if [ "${CASE:-}" = killed ]; then
 	must kill -9 "$worker"
 	await 60 test ! -e "/proc/$worker/fd/0"
+elif [ "${CASE:-}" = stopped ]; then
+	cut_power
 else
-	must mountpoint "$disk"
-	touch "$disk/commit"; sync "$disk/commit" # ext4 commits every name with this one
-	[ -z "${CONTROL:-}" ] || sync -f "$disk"
-	# EXT4_IOC_SHUTDOWN, with NOLOGFLUSH
-	must python3 -c 'import fcntl, os, struct, sys; fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' "$disk"
-	[ "${CASE:-}" = stopped ] || kill -9 "$worker" 2>/dev/null
-	await 60 umount "$disk"
-	must cp --sparse=always image after # a dying sandbox may still have the old one mounted
-	must mount -o loop after "$disk"
+	cut_power "$worker"
 fi
 await 60 by node start worker-1
 

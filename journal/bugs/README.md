@@ -510,6 +510,12 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A test poisoned the required check's cache](landed-test-poisons-the-check.md) | checks | fixed |
 | [A trimmed cache shared its files with the old one](trimmed-cache-shares-files-with-old-one.md) | checks | fixed |
 | [A dry run's output landed in another run's commit](state-named-by-path-is-shared.md) | sandbox | fixed |
+| [A download that no checksum covers passes between runs](unchecked-download-crosses-runs.md) | sandbox | open |
+| [An idle sandbox's failed volume failed the next run](idle-sandbox-keeps-a-failed-volume.md) | sandbox | fixed |
+| [A power cut emptied an image's files](power-cut-empties-an-images-files.md) | sandbox | fixed |
+| [Pip stayed cold after its cache was removed](pip-stays-cold-after-a-purge.md) | sandbox | fixed |
+| [An image's option led to the shared cache](image-option-leads-to-the-shared-cache.md) | sandbox | fixed |
+| [A dry run's object landed through `ccache`](ccache-misses-an-assemblers-include.md) | sandbox | fixed |
 | [A power cut emptied cached files](power-cut-empties-cached-files.md) | sandbox | fixed |
 | [An agent got another's test result](cached-test-misses-a-library.md) | checks | fixed |
 | [`go clean` left cached tests](go-clean-leaves-cached-tests.md) | checks | fixed |

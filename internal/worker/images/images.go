@@ -33,7 +33,7 @@ type Unpacked struct {
 // Each has a folder DIGEST.RANDOM, which holds its root. The file envName is added once that is whole.
 type Cache struct {
 	dir string
-	// envName holds the id of this boot. Nothing is synced, so no image is trusted after the machine has restarted.
+	// envName names this mount of the disk. Nothing is synced, so no image is trusted once the disk may have lost a write.
 	// It also numbers the rules of unpacking, so that what other rules made is unpacked again.
 	envName string
 	// hasRoom reports whether the disk can spare so many bytes.
@@ -67,12 +67,12 @@ func Open(dir string, hasRoom func(bytes int64) bool) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	mount, err := buildcache.MountIdentity(dir)
 	if err != nil {
 		return nil, err
 	}
 	c := &Cache{dir: dir, hasRoom: hasRoom, entries: map[string]*entry{}}
-	c.envName = "env2." + strings.TrimSpace(string(boot))
+	c.envName = "env2." + strings.TrimSpace(mount)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	left, err := os.ReadDir(dir)
 	for _, folder := range left {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,37 +20,30 @@ import (
 const ownCaches = confine.Home + "/.cache"
 
 // cacheEnvironment leads tools to their caches. An image's variables and the command's own prevail.
-func cacheEnvironment(command *Command, root string) []string {
+func cacheEnvironment(command *Command) []string {
 	const modules = "GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules
 	if command.ColdCache { // all of its cache is its own
 		return []string{"XDG_CACHE_HOME=" + confine.Cache, modules}
 	}
-	return []string{
-		"XDG_CACHE_HOME=" + ownCaches, modules, "PIP_CACHE_DIR=" + confine.PipCache,
-		// Its own folder also has its settings, and hashes by inode. This shares results alone.
-		"CCACHE_REMOTE_STORAGE=file:" + confine.Cache + "/" + buildcache.Ccache + "/" + root,
-		// Otherwise it would miss a new header that hides another, and know a compiler by its size and time.
-		"CCACHE_NODIRECT=1", "CCACHE_COMPILERCHECK=content",
-	}
-}
-
-// rootWord tells roots apart, for tools that know too little of their compiler. An image's folder is named after its digest.
-func rootWord(command *Command) string {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(command.Rootfs)))
+	return []string{"XDG_CACHE_HOME=" + ownCaches, modules, "PIP_CACHE_DIR=" + confine.PipCache}
 }
 
 // goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too
 // old to start one gets a cache of its own. A check's cache is its own already, and a caller that sets GOCACHEPROG
 // has chosen to do without the program.
-func goCacheEnvironment(command *Command, root string) []string {
+func goCacheEnvironment(command *Command) []string {
 	const shared = confine.Cache + "/" + buildcache.GoBuild
 	setsProgram := func(pair string) bool { return strings.HasPrefix(pair, "GOCACHEPROG=") }
 	if command.ColdCache || slices.ContainsFunc(command.Env, setsProgram) {
 		return []string{"GOCACHE=" + shared, "GOCACHEPROG="}
 	}
-	program := fmt.Sprintf("%s %s %s %s", confine.GoCacheProgram, shared, rand.Text(), root)
+	// Go knows its compiler only by its version. An image's folder is named after its digest.
+	program := fmt.Sprintf("%s %s %s %x", confine.GoCacheProgram, shared, rand.Text(), sha256.Sum256([]byte(command.Rootfs)))
 	return []string{"GOCACHE=" + buildcache.PrivateGoCache, "GOCACHEPROG=" + program}
 }
+
+// cachePath matches /cache where a path starts: in a part of a list, after the scheme of a file's URL, or in an option.
+var cachePath = regexp.MustCompile(`(^|^//|[\s=,;"'])` + confine.Cache + `($|[/\s,;"'])`)
 
 // unshared returns an image's variables with their paths in /cache moved to the run's own caches. In the container
 // that they were written for, nobody else has that folder. A list of places to search keeps the shared one too.
@@ -60,17 +54,19 @@ func unshared(pairs []string) []string {
 			continue
 		}
 		name, value, _ := strings.Cut(pair, "=")
-		paths := strings.Split(value, ":")
-		for j, path := range paths {
-			if !strings.HasPrefix(path+"/", confine.Cache+"/") {
-				continue
-			}
-			paths[j] = ownCaches + strings.TrimPrefix(path, confine.Cache)
-			if name == "PATH" || name == "PYTHONPATH" {
-				paths[j] += ":" + path
+		parts := strings.Split(value, ":")
+		for j, part := range parts {
+			switch own := cachePath.ReplaceAllString(part, "${1}"+ownCaches+"${2}"); {
+			case own == part:
+			case name == "PATH" || name == "PYTHONPATH":
+				parts[j] = own + ":" + part
+			case name == "PIP_CACHE_DIR":
+				parts[j] = confine.PipCache
+			default:
+				parts[j] = own
 			}
 		}
-		pairs[i] = name + "=" + strings.Join(paths, ":")
+		pairs[i] = name + "=" + strings.Join(parts, ":")
 	}
 	return pairs
 }

@@ -11,6 +11,7 @@ import (
 func TestOnlyKnownCachesAreShared(t *testing.T) {
 	image := []string{
 		"XDG_CACHE_HOME=/cache", "PIP_CACHE_DIR=/cache/pip", "CARGO_TARGET_DIR=/cache/target", "OUT=/cache", "LIBS=/usr/lib:/cache/lib",
+		"MAVEN_OPTS=-Xmx1g -Dmaven.repo.local=/cache/m2", "FLAGS=--out /cache -v", "STORE=file:///cache/store", `JSON={"dir":"/cache"}`,
 	}
 	for _, command := range []*Command{{}, {ImageEnv: image}} {
 		var shared []string
@@ -19,17 +20,18 @@ func TestOnlyKnownCachesAreShared(t *testing.T) {
 				shared = append(shared, name)
 			}
 		}
-		if want := []string{"GOMODCACHE", "CCACHE_REMOTE_STORAGE", "GOCACHEPROG"}; !slices.Equal(shared, want) {
+		if want := []string{"GOMODCACHE", "GOCACHEPROG"}; !slices.Equal(shared, want) {
 			t.Errorf("with the image's %q, %q lead to the shared cache, want %q", command.ImageEnv, shared, want)
 		}
 	}
 }
 
 func TestAnImagesPathsInTheCacheAreTheRunsOwn(t *testing.T) {
-	image := []string{"VENV=/cache/venv", "PATH=/cache/venv/bin:/bin", "OTHER=/caches:/var/cache/x"}
+	image := []string{"VENV=/cache/venv", "PATH=/cache/venv/bin:/bin", "OTHER=/caches:/var/cache/x http://cache/ http://host:80/cache", "PIP_CACHE_DIR=/cache/pip"}
 	for command, wants := range map[*Command][]string{
 		{ImageEnv: image}: {
 			"VENV=/home/agent/.cache/venv", "PATH=" + confine.BinaryDir + ":/home/agent/.cache/venv/bin:/cache/venv/bin:/bin", image[2],
+			"PIP_CACHE_DIR=" + confine.PipCache,
 		},
 		{ImageEnv: image, Env: image[:1]}:  {image[0]},
 		{ImageEnv: image, ColdCache: true}: {image[0], "XDG_CACHE_HOME=/cache"},
@@ -54,4 +56,17 @@ func TestOfPipsCachesOnlyTheDownloadsAreShared(t *testing.T) {
 	expect(t, runner, shell(fill+"; "+look), "http/a/b http-v2/a/b ./wheels/a/b")
 	settle(runner)
 	expect(t, runner, shell(look), "http/a/b http-v2/a/b")
+}
+
+func TestPipIsWarmAgainAfterItsCacheWasRemoved(t *testing.T) {
+	runner := newRunner(t, Options{})
+	expect(t, runner, shell("rm -r /cache/.pip"), "")
+	settle(runner)
+	expect(t, runner, shell(`mkdir "$PIP_CACHE_DIR/http/a" "$PIP_CACHE_DIR/http-v2/a"`), "")
+}
+
+func TestAPipeInPlaceOfPipsCacheStopsNoCommand(t *testing.T) {
+	runner := newRunner(t, Options{})
+	expect(t, runner, shell("rm -r /cache/.pip; mkfifo /cache/.pip"), "")
+	expect(t, runner, shell("true"), "")
 }

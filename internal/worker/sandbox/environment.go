@@ -56,7 +56,7 @@ var javaProxyOptions = "-Dhttps.proxyHost=" + strings.Replace(confine.ProxyAddre
 
 // environment returns the program's variables, each name once with its last value.
 func environment(command *Command) []string {
-	image, root := command.ImageEnv, rootWord(command)
+	image := command.ImageEnv
 	if !command.ColdCache {
 		image = unshared(image)
 	}
@@ -65,7 +65,7 @@ func environment(command *Command) []string {
 		proxy = proxyEnvironment(image)
 	}
 	lists := [][]string{
-		defaultEnvironment, cacheEnvironment(command, root), imageEnvironment(image), proxy, goCacheEnvironment(command, root), command.Env,
+		defaultEnvironment, cacheEnvironment(command), imageEnvironment(image), proxy, goCacheEnvironment(command), command.Env,
 	}
 	const usualCount = 32
 	pairs, positions := make([]string, 0, usualCount), make(map[string]int, usualCount)

@@ -112,15 +112,12 @@ func (c *Caches) Shared(tenant string) (string, error) {
 	defer c.mu.Unlock()
 	path := c.sharedPath(tenant)
 	resetAccess(path)
-	if err := MakeForAgents(path); err != nil {
-		return "", err
-	}
-	makePipDownloads(path)
-	return path, nil
+	return path, MakeForAgents(path)
 }
 
-// makePipDownloads may fail, as on a full disk. Pip then does without them.
-func makePipDownloads(shared string) {
+// MakePipDownloads adds those of confine.PipDownloads that a shared folder lacks, as after a trim or `pip cache purge`.
+// It may fail, as on a full disk. Pip then does without them.
+func MakePipDownloads(shared string) {
 	top, err := os.OpenRoot(shared)
 	if err != nil {
 		return

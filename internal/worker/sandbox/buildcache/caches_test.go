@@ -36,7 +36,6 @@ func newFixture(t *testing.T) *fixture {
 	f.must(err)
 	f.shared, err = f.Shared("test")
 	f.must(err)
-	f.must(Empty(f.shared))
 	t.Cleanup(func() { f.must(Remove(f.Dir)) })
 	return f
 }

@@ -17,11 +17,11 @@ import (
 // no write to them: it is still mounted as it was, or the last worker synced it as it stopped.
 // See journal/what-runs-share.md.
 
-// vouchName is the file that says which of those holds. It has the result of mountIdentity, or synced.
+// vouchName is the file that says which of those holds. It has the result of MountIdentity, or synced.
 const vouchName, synced = "whole-for", "any mount"
 
-// mountIdentity changes when a folder's disk is mounted again. Before Linux 6.8, only a new boot is sure to change it.
-func mountIdentity(dir string) (string, error) {
+// MountIdentity changes when a folder's disk is mounted again. Before Linux 6.8, only a new boot is sure to change it.
+func MountIdentity(dir string) (string, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return "", err
@@ -33,7 +33,7 @@ func mountIdentity(dir string) (string, error) {
 
 // takeOver sets aside the caches that nothing vouches for. Until Close, the rest are vouched for only on this mount.
 func (c *Caches) takeOver() error {
-	mount, err := mountIdentity(c.Dir)
+	mount, err := MountIdentity(c.Dir)
 	if err != nil {
 		return err
 	}
