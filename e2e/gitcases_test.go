@@ -161,12 +161,14 @@ var gitCases = map[string]string{
 func TestGitCases(t *testing.T) {
 	t.Parallel()
 	for name, script := range gitCases {
-		t.Run(name, func(t *testing.T) {
-			c, tools := upSmall(t), t.TempDir()
-			shell(t, t.TempDir(), fmt.Sprintf("ln -s %s %s/by; unset BRANCHYARD_ADDR BRANCHYARD_TOKEN; export PATH=%[2]s:$PATH BRANCHYARD_DIR=%s SECOND=%s THIRD=%s\n%s%s",
-				program, tools, c.dir, newCluster(t).dir, newCluster(t).dir, gitPrelude, script))
-		})
+		t.Run(name, func(t *testing.T) { runGitCase(t, script) })
 	}
+}
+
+func runGitCase(t *testing.T, script string) {
+	c, tools := upSmall(t), t.TempDir()
+	shell(t, t.TempDir(), fmt.Sprintf("ln -s %s %s/by; unset BRANCHYARD_ADDR BRANCHYARD_TOKEN; export PATH=%[2]s:$PATH BRANCHYARD_DIR=%s SECOND=%s THIRD=%s\n%s%s",
+		program, tools, c.dir, newCluster(t).dir, newCluster(t).dir, gitPrelude, script))
 }
 
 // Pull requests that arrive together all land, once each, in a file that runs keep appending to.

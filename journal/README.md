@@ -144,6 +144,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [what-git-shows-is-a-read](what-git-shows-is-a-read.md) | Which of git's answers can go stale, and what does recording them cost? |
 | [git-undoes-no-rival](git-undoes-no-rival.md) | How does the repository move without git taking back other runs' commits? |
 | [judging-what-git-writes](judging-what-git-writes.md) | What stops a git that tells the worker nothing from undoing a commit? |
+| [nested-work-trees](nested-work-trees.md) | What lands of a work tree or a clone inside the workspace, and when has an edit there been lost? |
 | [a-check-starts-as-ci](a-check-starts-as-ci.md) | What does git show a check, and what does a revision mean? |
 | [changes-for-a-git-host](changes-for-a-git-host.md) | How do authors, binary files and kept changes reach a review? |
 | [git-patterns](git-patterns.md) | How do ignore files and policies match exactly as in git? |
@@ -155,6 +156,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [ambiguous-diffs](ambiguous-diffs.md) | What if a change has more than one diff? |
 | [projects-and-large-reverts](projects-and-large-reverts.md) | How are a manifest and its lockfile judged without a tool's reads, and how does a large revert land? |
 | [git-import-as-a-merge](git-import-as-a-merge.md) | How do pull requests land in any order? |
+| [equal-changes-in-an-import](equal-changes-in-an-import.md) | When are equal changes on both sides one, and when two? |
 | [guarding-the-imported-history](guarding-the-imported-history.md) | Who may change the history that git shows in runs, and what keeps it whole? |
 | **Checks** | |
 | [witnesses](witnesses.md) | How does the checker know what an agent saw? |

@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
 # An agent keeps a local file out of its commits in git's usual way: it names it in .git/info/exclude. `git status` is then clean, `git add -A` passes it
-# over and `git check-ignore` says that it is ignored. But the file lands, and is exported to everyone. It should be scratch, or git should show it.
+# over and `git check-ignore` says that it is ignored. So the file must be scratch, or git must show it.
 # CASE=global: the same for ~/.config/git/ignore, where Claude Code lists its local settings.
 # Breaks: git in a run must tell what will land, as in git/index-hides-what-lands and git/skip-worktree-protects-nothing. docs/git.md: "/workspace is a clone".
-# Cause: internal/worker/branch decides on scratch by .gitignore alone, while gitshim/shadow.go runs git with info/exclude and core.excludesFile in force (read).
 # CONTROL=1 names the file in .gitignore.
 # Other cases: global
 . "$(dirname "$0")/../lib.sh"

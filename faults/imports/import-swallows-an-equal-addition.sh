@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# An agent and a pull request each append the same line to a file under `append`. The manual says that the import then conflicts. It does so only if the files
-# differ in some other way too. Otherwise it exits 0, says "1 unchanged", and one of the two additions is gone.
+# An agent and a pull request each append the same line to a file under `append`. The import must conflict, even if the files are then equal.
+# Otherwise one of the two additions is gone.
 # CASE=count: the same for two bumps of one count under `keys`, which "conflict" everywhere else.
 # Breaks: docs/git.md, "Adding the same line on both sides under append or changelog is a conflict".
 # CONTROL=1 has the agent add a second line too.

@@ -99,7 +99,7 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 		fmt.Fprintf(out, "  reads excused by a merge rule: %s\n", Inert(strings.Join(receipt.Excused, ", ")))
 	}
 	if receipt.Ignored > 0 {
-		fmt.Fprintf(out, "  left out %s that .gitignore ignores", Count(receipt.Ignored, "new path"))
+		fmt.Fprintf(out, "  left out %s as scratch", Count(receipt.Ignored, "new path"))
 		if named := receipt.IgnoredPaths; len(named) > printedIgnored {
 			fmt.Fprintf(out, ": %s and more, which --json lists", Inert(strings.Join(named[:printedIgnored], ", ")))
 		} else if len(named) > 0 {

@@ -122,6 +122,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git rm` left tracked files that are ignored](rm-leaves-tracked-files.md) | git | fixed |
 | [`git diff --output` wrote nothing](diff-output-vanishes.md) | git | fixed |
 | [`git clean` emptied a nested clone](clean-empties-nested-clone.md) | git | fixed |
+| [A work tree landed as a copy of the project](work-tree-lands-as-a-copy.md) | git | fixed |
 | [`git reset --hard` failed midway](reset-deletes-midway.md) | git | fixed |
 | [`git clean` left junk](clean-leaves-junk.md) | git | fixed |
 | [`git log`, `diff` and `show` answered wrongly](history-answers-wrongly.md) | git | fixed |
@@ -863,8 +864,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A pathspec that matched nothing was no read](pathspec-that-misses-is-no-read.md) | git | fixed |
 | [A new file hid the tracked ones from a wildcard](wildcard-restore-misses-tracked-files.md) | git | fixed |
 | [A repeated check took two messages, and others were not repeated](repeated-check-takes-two-messages.md) | checks | fixed |
-| [An import dropped a line that an agent had added too (open)](import-swallows-an-equal-addition.md) | imports | open |
-| [A file that git's own lists ignore lands unseen (open)](excluded-file-lands-unseen.md) | git | open |
+| [An import dropped a line that an agent had added too](import-swallows-an-equal-addition.md) | imports | fixed |
+| [A file that git's own lists ignore landed unseen](excluded-file-lands-unseen.md) | git | fixed |
 | [A lock on an image's file is felt by another tenant (open)](lock-on-an-image-stops-another-tenant.md) | sandbox | open |
 | [A stale snapshot could not land after a change of policy](snapshot-cannot-land-after-a-policy-change.md) | repairs | fixed |
 | [A narrowed prefix threw away a run's work](narrowed-prefix-throws-away-the-work.md) | tenants | fixed |

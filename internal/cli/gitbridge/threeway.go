@@ -177,6 +177,7 @@ type plan struct {
 func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) {
 	p := &plan{before: map[string]entry{}, after: map[string]entry{}, projectDirs: map[string]bool{}}
 	var goneFromBoth []string
+	equal := i.newEqualChanges(bases, base, theirs)
 	for _, path := range changedPaths(base, theirs) {
 		if err := i.checkReadable(path); err != nil {
 			return nil, err
@@ -185,10 +186,14 @@ func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) 
 		if err != nil {
 			return nil, err
 		}
+		twice, err := equal.areTwo(path, ours)
+		if err != nil {
+			return nil, err
+		}
 		switch merged, err := i.merge(path, base[path], ours, theirs[path]); {
 		case err != nil:
 			return nil, err
-		case merged == disputed:
+		case merged == disputed || twice:
 			p.conflicts = append(p.conflicts, path)
 		case merged != ours:
 			p.before[path], p.after[path] = ours, merged

@@ -105,6 +105,10 @@ func (b *Branch) omittedScratch(keep []string) (func(*entry) bool, error) {
 	if err != nil {
 		return nil, err
 	}
+	work, err := nestedWork(b)
+	if err != nil {
+		return nil, err
+	}
 	inIgnoredDir := func(path string) bool {
 		for ; path != ""; path = keys.Parent(path) {
 			if _, found := slices.BinarySearch(ignored.Names, path+"/"); found {
@@ -116,7 +120,7 @@ func (b *Branch) omittedScratch(keep []string) (func(*entry) bool, error) {
 	omitted := map[*entry]bool{}
 	for _, e := range b.entries {
 		covers := func(dir string) bool { return access.Within(e.path, strings.Trim(dir, "/")) }
-		if (scratch[e] || e.dir && e.bare() && !e.wasFile() && inIgnoredDir(e.path)) && !slices.ContainsFunc(keep, covers) {
+		if (scratch[e] || e.dir && e.bare() && !e.wasFile() && inIgnoredDir(e.path)) && !work[e] && !slices.ContainsFunc(keep, covers) {
 			omitted[e] = true
 		}
 	}

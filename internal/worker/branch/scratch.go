@@ -29,10 +29,11 @@ func checkTrackable(source, target *entry) error {
 	return nil
 }
 
-// findScratch returns the new files that the branch's .gitignore files ignore, and records the reads of those.
+// findScratch returns the new files that git ignores or leaves to another repository, and records the reads of the
+// .gitignore files that say so.
 func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err error) {
 	defer b.liftQuota()()
-	var matcher *gitignore.Matcher
+	var trees *workTrees
 	ignored = Ignored{b.leftOut.Files, slices.Clone(b.leftOut.Names)}
 	for _, e := range b.entries {
 		if e.file == nil || e.isTracked() && !e.isDisplaced() && !e.file.isSpecial() {
@@ -41,15 +42,18 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 		if b.ctx.Err() != nil {
 			return nil, Ignored{}, errOver
 		}
-		if matcher == nil {
-			matcher, scratch = gitignore.New(b.readIgnoreFile), map[*entry]bool{}
+		if trees == nil {
+			if trees, err = findWorkTrees(b); err != nil {
+				return nil, Ignored{}, err
+			}
+			scratch = map[*entry]bool{}
 		}
 		if b.inOwnGitDir(e.path) {
 			scratch[e] = true
 			ignored.Files--
 			continue
 		}
-		name, err := ignoredName(matcher, e)
+		name, err := trees.scratchName(e)
 		if err != nil {
 			return nil, Ignored{}, err
 		}
@@ -111,10 +115,17 @@ func (b *Branch) readIgnoreFile(path string) ([]byte, error) {
 	defer b.stillOwing(path)()
 	// Its read is excused if the rule says so, like that of any file which git would open in the mount.
 	e, err := b.resolve(path, excusable)
-	if err != nil || !e.isFile() || b.fileOf(e).isLink() {
+	if err != nil || !e.isFile() {
 		return nil, err
 	}
-	if err := limits.Check(fmt.Sprintf("the size of %q", path), e.file.size(), gitignore.MaxFileSize); err != nil {
+	return b.ignoreText(e)
+}
+
+func (b *Branch) ignoreText(e *entry) ([]byte, error) {
+	if b.fileOf(e).isLink() {
+		return nil, nil
+	}
+	if err := limits.Check(fmt.Sprintf("the size of %q", e.path), e.file.size(), gitignore.MaxFileSize); err != nil {
 		return nil, withErrno(err, syscall.EFBIG)
 	}
 	return b.content(e)

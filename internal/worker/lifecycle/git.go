@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
+	"github.com/branchyard/branchyard/internal/worker/history/nested"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -138,6 +139,18 @@ func (s *session) checkGitUndo() error {
 	const why = "Git put %q back as it was before the branch took in other runs' commits, so nothing was committed. " +
 		"Count back from origin/main instead, or apply the run if you mean to undo them."
 	return &ending{outcome: api.Aborted, reason: api.ReasonGitUndo, keeps: true, detail: fmt.Sprintf(why, s.shown(undone[:1])[0])}
+}
+
+// checkNestedEdits returns the ending of a run whose only copy of an edit is in a nested work tree or clone.
+func (s *session) checkNestedEdits() error {
+	edits, err := nested.Stranded(s.ctx, s.branch, s.repository)
+	if len(edits) == 0 || err != nil {
+		return err
+	}
+	const why = "The change to %q is only in %q, a git work tree or clone of its own, whose files never land. So nothing was committed. " +
+		"Merge the change into /workspace, or remove that folder, before exiting. To land the folder's files, remove its .git."
+	names := s.shown([]string{edits[0].Path, edits[0].Tree})
+	return &ending{outcome: api.Aborted, reason: api.ReasonNestedEdit, keeps: true, detail: fmt.Sprintf(why, names[0], names[1])}
 }
 
 // moveRepository lets programs that open the repository by themselves see a refresh or a repair.

@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/worker/history/nested"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -52,6 +53,9 @@ func (s *session) copyWork() (*work, error) {
 	}
 	agents := cmp.Or(s.checked, s.branch)
 	kept, ignored, err := agents.Keep(afford)
+	if err == nil && s.checked == nil {
+		err = nested.Keep(s.ctx, s.branch, s.repository, kept, afford)
+	}
 	if err == nil && s.checked != nil { // only the agent's branch knows of renames and dropped writes
 		var checked *pb.Kept
 		checked, ignored, err = s.branch.Keep(afford)

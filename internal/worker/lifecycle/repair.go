@@ -74,6 +74,9 @@ func (s *session) sealWork() error {
 	if err := s.seal(); err != nil {
 		return s.keepIfNarrowed(err)
 	}
+	if err := s.checkNestedEdits(); err != nil {
+		return err
+	}
 	// A dry run that may not be run again keeps its changes, with the debt.
 	if conflict := s.branch.UsedOld(); conflict != nil && (!s.dry() || s.takeUncountedRerun()) {
 		return conflict

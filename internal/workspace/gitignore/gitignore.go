@@ -17,6 +17,7 @@ type Matcher struct {
 	read  func(path string) ([]byte, error)
 	rules map[string]Rules  // by directory
 	dirs  map[string]string // what ignores returned for each directory
+	lists Rules
 }
 
 type rule struct {
@@ -25,8 +26,9 @@ type rule struct {
 }
 
 // New returns a Matcher. read returns a file's content, or nothing if there is no such file.
-func New(read func(path string) ([]byte, error)) *Matcher {
-	return &Matcher{read: read, rules: map[string]Rules{}, dirs: map[string]string{"": ""}}
+// The lists are a repository's own, such as info/exclude. A later one outranks an earlier, and any .gitignore them all.
+func New(read func(path string) ([]byte, error), lists ...Rules) *Matcher {
+	return &Matcher{read: read, rules: map[string]Rules{}, dirs: map[string]string{"": ""}, lists: slices.Concat(lists...)}
 }
 
 // InGitDir reports whether a path is named .git, or lies under one that is.
@@ -35,6 +37,9 @@ func InGitDir(path string) bool { return strings.Contains("/"+path+"/", "/.git/"
 // Ignores returns "" if git would add a new file at path. Otherwise it returns what is ignored: the highest such
 // directory, with a final slash, or else the path. That includes anything named .git.
 func (m *Matcher) Ignores(path string) (string, error) { return m.ignores(path, "") }
+
+// IgnoresDir is Ignores for a directory.
+func (m *Matcher) IgnoresDir(path string) (string, error) { return m.ignores(path, "/") }
 
 // ignores takes "/" as the suffix of a directory.
 func (m *Matcher) ignores(path, suffix string) (string, error) {
@@ -59,7 +64,11 @@ func (m *Matcher) ignores(path, suffix string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		switch rules.Judge(strings.TrimPrefix(path[len(dir):], "/"), suffix != "") {
+		verdict := rules.Judge(strings.TrimPrefix(path[len(dir):], "/"), suffix != "")
+		if verdict == Unmatched && dir == "" {
+			verdict = m.lists.Judge(path, suffix != "")
+		}
+		switch verdict {
 		case Excluded:
 			return path + suffix, nil
 		case Included:

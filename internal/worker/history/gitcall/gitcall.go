@@ -20,6 +20,12 @@ const (
 	FullIndex = ".git/index"
 	// Defaults has the settings that any other may override.
 	Defaults = OwnDir + "/defaults"
+	// GlobalIgnores is a copy of the agent's own list of files to ignore, which the worker cannot reach. Every git obeys
+	// the copy, so it hides just the files that do not land.
+	GlobalIgnores = ".git/info/global-exclude"
+	// Pinned has the setting that says so, and IncludePinned ends .git/config. There `git config` would replace it.
+	Pinned        = OwnDir + "/pinned"
+	IncludePinned = "[include]\n\tpath = ../" + Pinned + "\n"
 	// Served holds the two directories of objects, which are made up as they are read.
 	Served = OwnDir + "/objects"
 	// Files is the one that git uses by itself. Reading a blob there is a read of the file.
@@ -148,6 +154,8 @@ type Reply struct {
 	Tree string
 	// Grafts is the path of a file of those, if the command needs one.
 	Grafts string
+	// Ignores is the path of a file that takes the place of GlobalIgnores, if the command needs one.
+	Ignores string
 	// HasOlder says that git has been shown commits which are the trunk's ancestors only by a graft.
 	HasOlder bool
 	// InConflict says that the index has an unmerged file.
@@ -183,6 +191,7 @@ func (r *Reply) fields() []any {
 	return []any{
 		&r.Supplied, &r.Checking, &r.Trunk, &r.Token, &r.Tree, &r.Grafts, &r.Shape, &r.MustNotStop, &r.Outdated,
 		&r.Index, &r.Omitted, &r.Clean, &r.Staged, &r.Dirty, &r.Untracked, &r.Ignored, &r.Dirs, &r.HasOlder, &r.InConflict,
+		&r.Ignores,
 	}
 }
 

@@ -219,11 +219,16 @@ func (c *call) prepareIndex(current *state, named []gitformat.ID) (*state, error
 		return nil, err
 	}
 	if !c.Rules().CanRead("") {
-		c.written[scratchPath] = ignorePatterns(c.reply.Ignored)
+		c.written[scratchPath], c.reply.Ignores = ignorePatterns(c.reply.Ignored), scratchPath
 	}
 	c.reply.Dirs = c.Branch.DirsWithoutOwnFiles(c.reply.Ignored)
 	for _, path := range slices.Concat(changed, c.reply.Ignored) {
 		widened.cone.add(keys.Parent(strings.TrimSuffix(path, "/")))
+	}
+	for _, name := range c.reply.Ignored {
+		if _, _, isNested := c.Branch.OwnFile(name + branch.GitDir); isNested { // or git would not add it
+			widened.cone.add(strings.TrimSuffix(name, "/"))
+		}
 	}
 	for _, dir := range c.reply.Dirs {
 		widened.cone.add(dir)
@@ -454,7 +459,7 @@ func (c *call) keep() error {
 		return err
 	}
 	if len(scratch) > 0 {
-		return fmt.Errorf("%q is ignored, and so never lands. Change .gitignore first: %w", scratch[0], syscall.EINVAL)
+		return fmt.Errorf("%q is ignored, and so never lands. Change the list that ignores it first: %w", scratch[0], syscall.EINVAL)
 	}
 	c.reply.Index, err = current.trunk.sparseIndex(changes, current.cone)
 	return err

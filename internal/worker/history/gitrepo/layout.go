@@ -36,14 +36,16 @@ const config = `[core]
 [remote "origin"]
 	url = branchyard::trunk
 	fetch = +refs/heads/*:refs/remotes/origin/*
-`
+` + gitcall.IncludePinned
+
+const pinned = "[core]\n\texcludesFile = " + confine.Workspace + "/" + gitcall.GlobalIgnores + "\n"
 
 var generatedText = lazy.Regexp(`(?m)^([0-9a-f]{40,}\s)+|\d+ [+-]\d{4}|refs/(heads|remotes/origin)/main`)
 
 // AgentsText returns a file under .git without the settings of a fresh clone, and without git's own ids and times.
 func AgentsText(file []byte) string {
 	var kept strings.Builder
-	fresh := "\n" + config + trackingConfig
+	fresh := "\n" + config + pinned + trackingConfig
 	for line := range strings.Lines(string(file)) {
 		if !strings.Contains(fresh, "\n"+line) {
 			kept.WriteString(line)
@@ -59,10 +61,7 @@ const defaults = confine.GitIdentity + `[include]
 `
 
 // A tenant with read prefixes may be unable to read the .gitignore files that make its scratch, so git is told the names.
-const (
-	scratchPath      = gitcall.OwnDir + "/scratch"
-	confinedDefaults = "[core]\n\texcludesFile = " + confine.Workspace + "/" + scratchPath + "\n"
-)
+const scratchPath = gitcall.OwnDir + "/scratch"
 
 func ignorePatterns(names []string) (patterns []byte) {
 	spaces := strings.NewReplacer(" ", `\ `, "\n", "?")
@@ -99,6 +98,7 @@ func (r *Repository) initialize() (*state, error) {
 		".git/refs/heads/main":          line(trunk.landed().id),
 		".git/refs/remotes/origin/HEAD": []byte("ref: refs/remotes/origin/main\n"),
 		".git/info/attributes":          []byte(attributes),
+		gitcall.Pinned:                  []byte(pinned),
 		readyPath:                       nil,
 		patternsPath:                    fresh.cone.patterns(),
 	})
@@ -114,9 +114,6 @@ func (r *Repository) initialize() (*state, error) {
 // describe returns the files that change with the trunk.
 func (r *Repository) describe(s *state) (files, error) {
 	all := files{trunkRef: line(s.trunk.landed().id), gitcall.Defaults: []byte(defaults)}
-	if !r.Rules().CanRead("") {
-		all[gitcall.Defaults] = []byte(defaults + confinedDefaults)
-	}
 	if shallow := s.trunk.imported.Shallow; len(shallow) > 0 {
 		all[".git/shallow"] = []byte(strings.Join(shallow, "\n") + "\n")
 	}

@@ -226,13 +226,15 @@ func (r *Repository) hasChange(file, before, after gitformat.Node) bool {
 	base, errBase := r.readBlob(before.ID)
 	ours, errOurs := r.readBlob(file.ID)
 	theirs, errTheirs := r.readBlob(after.ID)
-	if errors.Join(errBase, errOurs, errTheirs) != nil {
-		return false
-	}
+	return errors.Join(errBase, errOurs, errTheirs) == nil && HasLines(r.Branch, ours, base, theirs)
+}
+
+// HasLines is hasChange for contents. It uses a branch's memory.
+func HasLines(b *branch.Branch, file, before, after []byte) bool {
 	byLines := merge.Rule{Kind: merge.Lines}
-	without, comesOut, _ := r.Branch.MergeFiles(byLines, theirs, ours, base)
-	with, goesIn, _ := r.Branch.MergeFiles(byLines, base, without, theirs)
-	return comesOut && goesIn && bytes.Equal(with, ours)
+	without, comesOut, _ := b.MergeFiles(byLines, after, file, before)
+	with, goesIn, _ := b.MergeFiles(byLines, before, without, after)
+	return comesOut && goesIn && bytes.Equal(with, file)
 }
 
 // isOlder reports whether a file is as the trunk had it even before the repository was made.

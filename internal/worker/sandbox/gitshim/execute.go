@@ -81,6 +81,9 @@ func (c *command) prepare(request *gitcall.Request) (*gitcall.Reply, error) {
 	if err == nil && prepared.Outdated {
 		return nil, errMovedFirst
 	}
+	if err == nil && prepared.Ignores != "" {
+		c.options = append(c.options, "-c", excludesSetting+"="+absolute(prepared.Ignores))
+	}
 	if err == nil && prepared.Grafts != "" {
 		c.options = append(c.options, "-c", "advice.graftFileDeprecated=false")
 		err = os.Setenv("GIT_GRAFT_FILE", absolute(prepared.Grafts))

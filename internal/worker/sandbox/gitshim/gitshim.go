@@ -102,6 +102,9 @@ func run(args []string) error {
 	case otherWorkTree:
 		c.traits = traits{history: c.history, onlyNamed: c.onlyNamed, revisions: true, ownIndex: true, refusal: c.refusal, asks: c.asks}
 	case workspace:
+		if err := c.shareGlobalIgnores(); err != nil {
+			return err
+		}
 		if code, answered := c.search(); answered {
 			os.Exit(code)
 		}

@@ -74,7 +74,7 @@ func (c *command) mayHaveSearchSettings() bool {
 	}
 	return os.Getenv(settingsVariable)+os.Getenv("GIT_CONFIG_COUNT") != "" || slices.ContainsFunc(files, func(file string) bool {
 		content, _ := os.ReadFile(resolve(c.dir, file)) // git too goes on without one that it cannot read
-		text := strings.ToLower(string(content))
+		text := strings.ToLower(strings.Replace(string(content), gitcall.IncludePinned, "", 1))
 		return slices.ContainsFunc([]string{"[grep", "quotepath", "[color", "[include", "worktreeconfig"}, func(word string) bool {
 			return strings.Contains(text, word)
 		})

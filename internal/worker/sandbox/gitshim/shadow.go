@@ -27,6 +27,8 @@ type shadow struct {
 	root string
 	// dirs are those that have been made, and ruled those that have been given their .gitignore.
 	dirs, ruled map[string]bool
+	// nested are the directories of other repositories, which have only their .git here.
+	nested map[string]bool
 }
 
 // showsIgnored reports whether the command may look into an ignored directory.
@@ -50,7 +52,7 @@ func (c *command) runInShadow(index string, prepared *gitcall.Reply) error {
 		return err
 	}
 	defer os.RemoveAll(root)
-	s := &shadow{root, map[string]bool{}, map[string]bool{}}
+	s := &shadow{root, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	if err := s.fill(c, prepared); err != nil {
 		return err
 	}
@@ -172,16 +174,33 @@ func (s *shadow) addRules(dir string) error {
 }
 
 func (s *shadow) addIgnored(name string, c *command) error {
-	if path.Base(name) == ".git" { // git must see that this is another repository
-		return cmp.Or(s.makeDir(path.Dir(name)), os.Symlink(absolute(name), s.at(name)))
+	if path.Base(name) == ".git" {
+		return s.addRepository(path.Dir(name))
 	}
-	if !c.showsIgnored() {
-		return s.add(name, false)
-	}
-	return filepath.WalkDir(absolute(name), func(found string, _ fs.DirEntry, err error) error {
+	return filepath.WalkDir(absolute(name), func(found string, entry fs.DirEntry, err error) error {
 		file, _ := relative(found)
-		return cmp.Or(unlessGone(err), s.add(file, c.stages))
+		if err != nil {
+			return unlessGone(err)
+		}
+		if entry.IsDir() && unix.Access(found+"/.git", unix.F_OK) == nil {
+			s.nested[file] = true
+			return cmp.Or(s.addRepository(file), fs.SkipDir)
+		}
+		if !c.showsIgnored() {
+			return cmp.Or(s.add(file, false), fs.SkipAll)
+		}
+		return s.add(file, c.stages)
 	})
+}
+
+// addRepository lets git see that a directory has another. A relative path to that would lead elsewhere from here.
+func (s *shadow) addRepository(dir string) error {
+	target := absolute(dir + "/.git")
+	link, _ := os.ReadFile(target) // it may be a directory
+	if named, isLink := strings.CutPrefix(strings.TrimSpace(string(link)), "gitdir: "); isLink {
+		target = resolve(absolute(dir), named)
+	}
+	return cmp.Or(s.makeDir(dir), os.Symlink(target, s.at(dir+"/.git")))
 }
 
 // unlessGone forgives an error about a file that has been removed or replaced.
@@ -276,9 +295,11 @@ func (s *shadow) copyBack(before map[string]fs.FileInfo, prepared *gitcall.Reply
 	for _, file := range slices.Backward(slices.Sorted(maps.Keys(before))) {
 		switch was, is := before[file], after[file]; {
 		case is != nil && is.IsDir() == was.IsDir():
+		case s.nested[file]:
+			err = cmp.Or(err, os.RemoveAll(absolute(file)))
 		case was.IsDir():
 			_ = os.Remove(absolute(file)) // it stays if it has unchanged files
-		case path.Base(file) == ".git" && slices.Contains(prepared.Ignored, file+"/"):
+		case path.Base(file) == ".git":
 			err = cmp.Or(err, os.RemoveAll(absolute(file)))
 		default:
 			err = cmp.Or(err, unlessGone(os.Remove(absolute(file))))

@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Repositories inside the workspace, other than work trees. A new project lands whole, a submodule's files never do, and a run that
+# leaves work where it cannot land ends `nested_edit` and keeps that work.
+# Promised: docs/git.md, "Work trees and clones".
+. "$(dirname "$0")/../lib.sh"
+up
+must git init lib; echo 1 >lib/l; printf 'a\nb\n' >lib/run.bat; echo '*.bat eol=crlf' >lib/.gitattributes; commit lib first
+must git init p; echo /build/ >p/.gitignore; must git -C p submodule add "$T/lib" sub
+must git -C p config -f .gitmodules submodule.sub.url /tmp/lib; commit p first; must by import p
+tar -cf lib.tar lib
+n=0
+try() { n=$((n + 1)); by run --json --id run$n --stdin -- sh -ec "tar -xC /tmp; git config --global protocol.file.allow always; $1" <lib.tar >receipt; }
+files() { by ls | xargs; }
+lands() { try "$1" || fail "$1: $(cat receipt)"; [ "$(files)" = "$2" ] || fail "$1 left: $(files)"; }
+keeps() {
+	try "$1"; grep -q nested_edit receipt || fail "$1: $(cat receipt)"
+	by diff run$n | grep -q "$2" || fail "$1 kept: $(by diff run$n)"
+}
+plain='.gitignore .gitmodules'
+lands '/usr/bin/git submodule update --init; test -e sub/l; test -z "$(git status -s)"' "$plain"
+keeps '/usr/bin/git submodule update --init; echo mine >>sub/l' +mine
+keeps 'git submodule add /tmp/lib other' 'Subproject commit'
+keeps '/usr/bin/git submodule add /tmp/lib other' 'Subproject commit'
+keeps 'git clone /tmp/lib dep; git add -A; git commit -m Vendor' 'Subproject commit'
+keeps 'git clone /tmp/lib dep; cd dep; echo mine >>l; git stash' +mine
+keeps 'git clone /tmp/lib dep; cd dep; echo mine >>l; git commit -am Mine; git push origin HEAD:side; git gc' +mine
+keeps 'git worktree add -b w w; cd w; echo mine >>.gitignore; git commit -am Mine; git update-ref refs/heads/main w' +mine
+keeps 'git worktree add w; echo mine >w/new; rm -rf .git' +mine
+lands 'git clone /tmp/lib dep; test "$(git status -s)" = "?? dep/"; git clean -fdx; test -e dep/l; git clean -ffd; test ! -e dep' "$plain"
+lands 'git clone --sparse /tmp/lib dep; git clone -n /tmp/lib none' "$plain"
+jq -e '.ignored_paths == ["dep/", "none/"]' receipt || fail "the receipt does not name the clones: $(cat receipt)"
+lands 'git clone /tmp/lib build/dep; echo patched >>build/dep/l' "$plain"
+lands 'git worktree add w; git add -A; git commit -m All' "$plain"
+lands 'git init app; echo new >app/main; git -C app add .; git -C app commit -m First' "$plain app/"
+lands 'git clone /tmp/lib vendored; rm -rf vendored/.git' "$plain app/ vendored/"
+try 'git worktree add w; echo mine >w/new; exit 3'
+by diff run$n | grep -q +mine || fail "an agent that failed kept no edit"
+must by apply run$n --repair 'echo mine >new'
+[ "$(files)" = "$plain app/ new vendored/" ] || fail "a repair left: $(files)"

@@ -1,0 +1,244 @@
+package branch
+
+import (
+	"bytes"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// A NestedTree is a new directory that git has filled from a repository: a work tree, a clone or a submodule.
+// Its files are copies, so they are scratch. Package nested finds the edits among them.
+type NestedTree struct {
+	Dir string
+	// GitDir has its HEAD, and CommonDir its objects and references. They are "" if they are outside the workspace.
+	GitDir, CommonDir string
+	// Staged says that the workspace's index has it as a submodule.
+	Staged bool
+	// Files are those that it tracks or does not ignore, by their paths from Dir. GitFiles are all in its repository.
+	Files, GitFiles []string
+}
+
+// IsLinked reports whether it has the workspace's repository, as after `git worktree add`.
+func (t *NestedTree) IsLinked() bool { return t.CommonDir == GitDir }
+
+// NestedTrees returns those that may hold work: all but the clones that are ignored, such as a build's downloads.
+// It works once the branch is sealed.
+func NestedTrees(b *Branch) (found []*NestedTree, err error) {
+	b.mu.Lock()
+	defer b.leave()
+	defer b.liftQuota()()
+	trees, err := findWorkTrees(b)
+	if err == nil {
+		found, _, err = trees.survey()
+	}
+	return found, err
+}
+
+// nestedWork returns the entries that a snapshot must have for those to be whole.
+func nestedWork(b *Branch) (work map[*entry]bool, err error) {
+	defer b.liftQuota()()
+	trees, err := findWorkTrees(b)
+	if err == nil {
+		_, work, err = trees.survey()
+	}
+	return work, err
+}
+
+// workTrees has the workspace's own, at "", and the nested ones. It is true for as long as the branch's lock is held.
+type workTrees struct {
+	b     *Branch
+	byDir map[string]*workTree
+}
+
+type workTree struct {
+	NestedTree
+	rules *gitignore.Matcher
+}
+
+func findWorkTrees(b *Branch) (*workTrees, error) {
+	w := &workTrees{b, map[string]*workTree{"": {NestedTree: NestedTree{GitDir: GitDir, CommonDir: GitDir}}}}
+	for _, e := range b.entries {
+		dir, isGitDir := strings.CutSuffix(e.path, "/"+GitDir)
+		if !isGitDir || !e.changed || gitignore.InGitDir(dir) {
+			continue
+		}
+		if top := b.paths[dir]; top != nil && top.dir && top.base.GetKind() != pb.Entry_DIRECTORY { // git too goes into a tracked one
+			if tree, err := w.open(top, e); err != nil {
+				return nil, err
+			} else if tree != nil {
+				w.byDir[dir] = &workTree{NestedTree: *tree}
+			}
+		}
+	}
+	for dir, tree := range w.byDir {
+		global, err := w.text(gitcall.GlobalIgnores)
+		if err != nil {
+			return nil, err
+		}
+		excluded, err := w.text(tree.CommonDir + "/info/exclude")
+		if err != nil {
+			return nil, err
+		}
+		read := func(path string) ([]byte, error) { return b.readIgnoreFile(keys.Child(dir, path)) }
+		tree.rules = gitignore.New(read, gitignore.Parse(global), gitignore.Parse(excluded))
+	}
+	return w, nil
+}
+
+// text returns one of git's small files, or nothing if the branch has written none there.
+func (w *workTrees) text(path string) ([]byte, error) {
+	if e := w.b.paths[path]; e != nil && e.changed && e.file != nil {
+		return w.b.ignoreText(e)
+	}
+	return nil, nil
+}
+
+// open returns nil unless a directory's files came from a repository. Those of a new project, which has had only
+// `git init`, are the agent's own.
+func (w *workTrees) open(top, dotGit *entry) (*NestedTree, error) {
+	tree := &NestedTree{Dir: top.path, GitDir: dotGit.path, CommonDir: dotGit.path, Staged: top.indexed}
+	if dotGit.dir {
+		config, err := w.text(dotGit.path + "/config")
+		has := func(name string) bool { e := w.b.paths[dotGit.path+"/"+name]; return e != nil && e.file != nil }
+		if !bytes.Contains(config, []byte("[remote ")) && !slices.ContainsFunc([]string{"FETCH_HEAD", "packed-refs", "objects/info/alternates"}, has) {
+			return nil, err
+		}
+		return tree, err
+	}
+	link, err := w.text(dotGit.path)
+	target, isLink := bytes.CutPrefix(link, []byte("gitdir: "))
+	if !isLink && (dotGit.file == nil || !dotGit.file.isLink()) {
+		return nil, err
+	}
+	tree.GitDir = inWorkspace(top.path, target)
+	common, err := w.text(tree.GitDir + "/commondir")
+	if tree.CommonDir = tree.GitDir; len(common) > 0 {
+		tree.CommonDir = inWorkspace(tree.GitDir, common)
+	}
+	return tree, err
+}
+
+// inWorkspace returns the name of what a line of git's leads to from a directory, or "" unless that is in some .git.
+func inWorkspace(dir string, line []byte) string {
+	target := string(bytes.TrimSpace(line))
+	if !path.IsAbs(target) {
+		target = path.Join(confine.Workspace, dir, target)
+	}
+	if name, within := strings.CutPrefix(path.Clean(target), confine.Workspace+"/"); within && gitignore.InGitDir(name) {
+		return name
+	}
+	return ""
+}
+
+// around returns the nearest tree above a path, and the path from there.
+func (w *workTrees) around(path string) (*workTree, string) {
+	dir := keys.Parent(path)
+	for w.byDir[dir] == nil {
+		dir = keys.Parent(dir)
+	}
+	return w.byDir[dir], strings.TrimPrefix(path[len(dir):], "/")
+}
+
+// scratchName is ignoredName, except that the highest nested tree stands for all that is in it.
+func (w *workTrees) scratchName(e *entry) (string, error) {
+	rules, highest := w.byDir[""].rules, ""
+	for dir := e.path; len(w.byDir) > 1 && dir != ""; dir = keys.Parent(dir) {
+		if w.byDir[dir] != nil {
+			highest = dir
+		}
+	}
+	if highest == "" {
+		return ignoredName(rules, e)
+	}
+	name, err := rules.IgnoresDir(highest)
+	if name == "" {
+		name = highest + "/"
+	}
+	return name, err
+}
+
+func (w *workTrees) mayHoldWork(tree *workTree) (bool, error) {
+	if tree.IsLinked() || tree.Staged {
+		return true, nil
+	}
+	outer, dir := w.around(tree.Dir)
+	if name, err := outer.rules.IgnoresDir(dir); name != "" || err != nil {
+		return false, err
+	}
+	return w.mayHoldWork(outer)
+}
+
+// readIndex returns the paths in a tree's index, or none if the worker cannot parse it.
+func (w *workTrees) readIndex(tree *workTree) (map[string]bool, error) {
+	e, paths := w.b.paths[tree.GitDir+"/index"], map[string]bool{}
+	if e == nil || e.file == nil {
+		return paths, nil
+	}
+	const parsedRatio = 6
+	if err := w.b.space.afford(parsedRatio * e.file.size()); err != nil {
+		return nil, err
+	}
+	index, err := w.b.readAll(e.file)
+	entries, _ := gitformat.ParseIndex(index)
+	for _, entry := range entries {
+		paths[entry.Path] = true
+	}
+	return paths, err
+}
+
+// survey fills in the nested trees that may hold work, and returns them with the entries that belong to them.
+func (w *workTrees) survey() (found []*NestedTree, work map[*entry]bool, err error) {
+	if len(w.byDir) == 1 {
+		return nil, nil, nil
+	}
+	holding, indexed := map[*workTree]bool{}, map[*workTree]map[string]bool{}
+	for _, dir := range slices.Sorted(maps.Keys(w.byDir))[1:] {
+		tree := w.byDir[dir]
+		if holding[tree], err = w.mayHoldWork(tree); holding[tree] {
+			found = append(found, &tree.NestedTree)
+			indexed[tree], err = w.readIndex(tree)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	work = map[*entry]bool{}
+	var inGitDirs []string
+	for _, e := range w.b.entries {
+		if w.b.ctx.Err() != nil {
+			return nil, nil, errOver
+		} else if !e.changed || !e.exists() {
+			continue
+		}
+		tree, name := w.around(e.path)
+		if gitignore.InGitDir(name) {
+			if work[e] = holding[tree]; e.file != nil {
+				inGitDirs = append(inGitDirs, e.path)
+			}
+		} else if holding[tree] && e.file != nil && !e.file.isSpecial() && !e.isTracked() {
+			ignored, err := tree.rules.Ignores(name)
+			if err != nil {
+				return nil, nil, err
+			}
+			if work[e] = ignored == "" || indexed[tree][name]; work[e] {
+				tree.Files = append(tree.Files, name)
+			}
+		}
+	}
+	slices.Sort(inGitDirs)
+	for _, tree := range found {
+		start, _ := slices.BinarySearch(inGitDirs, tree.CommonDir+"/")
+		end, _ := slices.BinarySearch(inGitDirs, tree.CommonDir+"0") // which follows the slash
+		tree.GitFiles = inGitDirs[start:end]
+	}
+	return found, work, nil
+}

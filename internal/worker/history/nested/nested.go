@@ -1,0 +1,252 @@
+// Package nested finds the edits that a run has made only in a work tree or a clone inside the workspace.
+//
+// The files of such a tree never land, so a run that leaves an edit there has not done its work. An edit is how a file
+// differs from the commit that the tree's own commits rest on. It is stranded unless the workspace has it too.
+// The worker runs no git on an agent's repository. Whatever it cannot read there counts as an edit.
+package nested
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// An Edit is a change to the file at Path, which lies in the directory Tree. A new submodule has the two the same.
+type Edit struct {
+	Tree, Path string
+	// meant is where it belongs: for a work tree, the workspace's own file.
+	meant         string
+	before, after side
+}
+
+// A side is one state of a file. It is in the branch if it has own, and otherwise in a repository.
+type side struct {
+	gitformat.Node
+	own *io.SectionReader
+	in  *repository
+}
+
+const (
+	// mergedSize is the size of the largest file whose lines are compared.
+	mergedSize = 8 << 20
+	// editSteps makes the bound on work one on the memory of the edits too.
+	editSteps = 32
+)
+
+func (s side) size() int64 {
+	if s.own != nil {
+		return s.own.Size()
+	}
+	return int64(len(s.content()))
+}
+
+// content returns nothing if that cannot be read.
+func (s side) content() []byte {
+	if s.Mode == 0 {
+		return nil
+	} else if s.own == nil {
+		return s.in.object(s.ID)
+	}
+	return readAll(s.own)
+}
+
+func ownSide(b *branch.Branch, path string) (s side, isOwn bool, err error) {
+	mode, content, isOwn := b.OwnFile(path)
+	if mode == 0 {
+		return side{}, isOwn, nil
+	}
+	id, err := gitformat.HashFrom(gitformat.KindBlob, content.Size(), content)
+	return side{Node: gitformat.Node{Mode: gitformat.ModeOf(mode), ID: id}, own: content}, true, err
+}
+
+// Stranded returns the edits that would be lost if a branch landed, in order. It records no read. The trunk may be nil.
+func Stranded(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) ([]Edit, error) {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	return stranded(ctx, b, trunk)
+}
+
+// stranded returns edits whose sides can be read until ctx ends.
+func stranded(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) (edits []Edit, err error) {
+	trees, err := branch.NestedTrees(b)
+	if len(trees) == 0 {
+		return nil, err
+	}
+	reader := &reader{ctx: ctx, branch: b, trunk: gitrepo.NewPeek(ctx, trunk), trees: map[treeKey]gitformat.Tree{}}
+	workspace := reader.open(&branch.NestedTree{GitDir: branch.GitDir, CommonDir: branch.GitDir})
+	commits, _ := workspace.ownCommits(workspace.head()) // with those that it has pulled from a nested clone
+	for _, tree := range trees {
+		j := judge{repository: reader.open(tree), workspace: workspace, commits: commits}
+		if err := cmp.Or(j.judgeTree(), reader.failure()); err != nil {
+			return nil, err
+		}
+		edits = append(edits, j.edits...)
+	}
+	slices.SortStableFunc(edits, func(a, b Edit) int { return strings.Compare(a.Path, b.Path) })
+	return slices.CompactFunc(edits, func(a, b Edit) bool { return a.Path == b.Path }), nil
+}
+
+// Keep adds those edits to a branch's kept changes, as ones that do not fit. So a diff shows them, and no apply lands
+// the rest without a repair. afford hears of the size of each before it is copied.
+func Keep(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository, kept *pb.Kept, afford func(bytes int64) error) error {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	edits, err := stranded(ctx, b, trunk)
+	taken := map[string]bool{}
+	for _, dropped := range kept.Dropped {
+		taken[dropped.Name] = true
+	}
+	for _, edit := range edits {
+		name := edit.meant
+		if taken[name] {
+			name = edit.Path
+		}
+		taken[name] = true
+		fits := afford(edit.before.size()+edit.after.size()) == nil
+		kept.Dropped = append(kept.Dropped, &pb.Dropped{
+			Name: name, Fork: kept.Fork,
+			Before: edit.before.mutation(name, fits), Changes: []*pb.Mutation{edit.after.mutation(name, fits)},
+		})
+	}
+	return err
+}
+
+func (s side) mutation(path string, withContent bool) *pb.Mutation {
+	if s.Mode == 0 {
+		return &pb.Mutation{Op: pb.Mutation_DELETE_FILE, Key: path}
+	}
+	m := &pb.Mutation{Key: path, Mode: s.Mode, Body: &pb.Body{Size: uint64(s.size())}}
+	if withContent {
+		m.Body.Inline = s.content()
+	}
+	return m
+}
+
+// A judge looks at one nested tree.
+type judge struct {
+	*repository
+	workspace *repository
+	// commits are the run's own that lead to the workspace's HEAD, newest first.
+	commits []gitformat.ID
+	edits   []Edit
+}
+
+func (j *judge) judgeTree() error {
+	j.findFetched()
+	head := j.head()
+	if j.Staged && !j.IsLinked() { // the agent wants it in the project, and only an import can note a submodule
+		note := strings.NewReader("Subproject commit " + head.String() + "\n")
+		after := side{Node: gitformat.Node{Mode: gitformat.ModeFile}, own: io.NewSectionReader(note, 0, note.Size())}
+		j.edits = append(j.edits, Edit{Tree: j.Dir, Path: j.Dir, meant: j.Dir, after: after})
+	}
+	_, bases := j.ownCommits(head)
+	if err := j.judgeFiles(head, bases); err != nil || j.IsLinked() { // whose branches and stash are the workspace's
+		return err
+	}
+	for _, tip := range j.localTips() {
+		if own, bases := j.ownCommits(tip); len(own) > 0 {
+			if err := j.judgeCommit(tip, bases, func(string) bool { return true }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (j *judge) judgeFiles(head gitformat.ID, bases []gitformat.ID) error {
+	present := map[string]bool{}
+	for _, name := range j.Files {
+		file, _, err := ownSide(j.branch, j.Dir+"/"+name)
+		if err := cmp.Or(err, j.judgeFile(name, file, bases)); err != nil {
+			return err
+		}
+		present[name] = true
+	}
+	if !j.isWhole() { // so a missing file is as it was committed
+		return j.judgeCommit(head, bases, func(name string) bool { return !present[name] })
+	}
+	return j.eachDifference("", j.rootOf(first(bases)), gitformat.ID{}, func(name string) error {
+		if mode, _, _ := j.branch.OwnFile(j.Dir + "/" + name); mode != 0 {
+			return nil
+		}
+		return j.judgeFile(name, side{}, bases)
+	})
+}
+
+func (j *judge) judgeCommit(commit gitformat.ID, bases []gitformat.ID, wanted func(name string) bool) error {
+	return j.eachDifference("", j.rootOf(first(bases)), j.rootOf(commit), func(name string) error {
+		if !wanted(name) {
+			return nil
+		}
+		return j.judgeFile(name, j.fileIn(commit, name), bases)
+	})
+}
+
+func first(ids []gitformat.ID) gitformat.ID { return cmp.Or(ids...) }
+
+func (j *judge) judgeFile(name string, after side, bases []gitformat.ID) error {
+	if slices.ContainsFunc(bases, func(base gitformat.ID) bool { return j.isCheckoutOf(after, j.fileIn(base, name)) }) {
+		return nil
+	}
+	before := j.fileIn(first(bases), name)
+	taken, err := j.workspaceHas(name, before, after)
+	if !taken && j.step(editSteps+len(name)) {
+		edit := Edit{j.Dir, j.Dir + "/" + name, j.Dir + "/" + name, before, after}
+		if j.IsLinked() {
+			edit.meant = name
+		}
+		j.edits = append(j.edits, edit)
+	}
+	return err
+}
+
+// isCheckoutOf allows for the line ends that git converts in any repository but the workspace's.
+func (j *judge) isCheckoutOf(file, stored side) bool {
+	if file.Node == stored.Node {
+		return true
+	}
+	return !j.IsLinked() && file.own != nil && file.Mode == stored.Mode && file.size() <= mergedSize &&
+		gitformat.Hash(gitformat.KindBlob, bytes.ReplaceAll(file.content(), []byte("\r\n"), []byte("\n"))) == stored.ID
+}
+
+// workspaceHas reports whether the file that lands under a name has a change, or is a later state of one that had it.
+func (j *judge) workspaceHas(name string, before, after side) (bool, error) {
+	landing, isOwn, err := ownSide(j.branch, name)
+	if !isOwn {
+		landing.in = j.workspace
+		landing.Node, err = j.trunk.File(name)
+	}
+	if err != nil || landing.Mode == 0 && !isOwn && !j.IsLinked() { // a clone may be of another project
+		return false, err
+	}
+	if j.has(landing, before, after) {
+		return true, nil
+	}
+	for i, commit := range j.commits {
+		if j.has(j.workspace.fileIn(commit, name), before, after) {
+			return i > 0 || landing.Node != before.Node, nil // or else HEAD was moved, and the files were left
+		}
+	}
+	return false, nil
+}
+
+// has reports whether a file has the change from before to after, perhaps beside others.
+func (j *judge) has(file, before, after side) bool {
+	switch {
+	case before.Mode != after.Mode && file.Mode != after.Mode:
+		return false
+	case file.ID == after.ID || before.ID == after.ID:
+		return true
+	case file.ID == before.ID || file.Mode == 0 || before.Mode == 0 || max(file.size(), before.size(), after.size()) > mergedSize:
+		return false
+	}
+	return j.step(int(file.size()/stepBytes)) && gitrepo.HasLines(j.branch, file.content(), before.content(), after.content())
+}

@@ -1,0 +1,297 @@
+package nested
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/base/lazy"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// An agent writes these repositories, so the work on them is bounded. A step is a name, or stepBytes of an object.
+const (
+	maxSteps, stepBytes = 32 << 20, 64
+	objectSize          = 32 << 20
+	cachedNames         = 1 << 18
+	// clockSkew is by how many seconds a commit may seem to be older than its ancestor.
+	clockSkew = 24 * 60 * 60
+)
+
+// A reader reads the repositories in one branch.
+type reader struct {
+	ctx    context.Context
+	branch *branch.Branch
+	trunk  *gitrepo.Peek
+	steps  int64
+	// trees has names entries in all.
+	trees map[treeKey]gitformat.Tree
+	names int
+}
+
+type treeKey struct {
+	in *repository
+	id gitformat.ID
+}
+
+// step reports whether the work may go on. If not, nothing more can be read, and failure says why.
+func (r *reader) step(count int) bool {
+	r.steps += int64(count)
+	return r.steps <= maxSteps && r.ctx.Err() == nil
+}
+
+func (r *reader) failure() error {
+	return cmp.Or(context.Cause(r.ctx), limits.Check("the work of comparing the work trees and clones in the workspace", r.steps, maxSteps))
+}
+
+func readAll(file *io.SectionReader) []byte {
+	content := make([]byte, file.Size())
+	n, _ := file.ReadAt(content, 0) // one that is cut short matches nothing
+	return content[:n]
+}
+
+// file returns nothing unless the branch has written one of a reasonable size.
+func (r *reader) file(path string) []byte {
+	if _, content, _ := r.branch.OwnFile(path); content != nil && content.Size() <= objectSize && r.step(int(content.Size()/stepBytes)) {
+		return readAll(content)
+	}
+	return nil
+}
+
+// A repository answers with zero values for whatever is missing or malformed.
+type repository struct {
+	*reader
+	*branch.NestedTree
+	packs []gitformat.Pack
+	refs  map[string]gitformat.ID
+	// roots has the trees of commits.
+	roots map[gitformat.ID]gitformat.ID
+	// fetched has commits that came from elsewhere. The parents of those in frontier have yet to be added.
+	fetched  map[gitformat.ID]bool
+	frontier map[gitformat.ID]int64
+}
+
+var (
+	packedRef     = lazy.Regexp(`(?m)^([0-9a-f]{40}) (.+)(?:\n\^([0-9a-f]{40}))?`)
+	fetchedHead   = lazy.Regexp(`(?m)^[0-9a-f]{40}`)
+	distantRemote = lazy.Regexp(`(?m)^\s*url = (\w+://[^/]|[\w.@-]+:[^:/])`)
+	firstPush     = lazy.Regexp(`(?m)^([0-9a-f]{40}) .*\tupdate by push$`)
+	committerTime = lazy.Regexp(`(?m)^committer .*> (\d+) `)
+)
+
+func (r *reader) open(tree *branch.NestedTree) *repository {
+	repo := &repository{
+		reader: r, NestedTree: tree, refs: map[string]gitformat.ID{}, roots: map[gitformat.ID]gitformat.ID{},
+		fetched: map[gitformat.ID]bool{}, frontier: map[gitformat.ID]int64{},
+	}
+	for _, line := range packedRef().FindAllStringSubmatch(string(r.file(tree.CommonDir+"/packed-refs")), -1) {
+		repo.refs[line[2]] = parseID(cmp.Or(line[3], line[1]))
+	}
+	for _, path := range tree.GitFiles {
+		if stem, isIndex := strings.CutSuffix(path, ".idx"); isIndex {
+			_, index, _ := r.branch.OwnFile(path)
+			if _, data, _ := r.branch.OwnFile(stem + ".pack"); data != nil && index != nil {
+				repo.packs = append(repo.packs, gitformat.Pack{Index: index, Data: data, Recent: noCache{}})
+			}
+		} else if name := strings.TrimPrefix(path, tree.CommonDir+"/"); strings.HasPrefix(name, "refs/") && !strings.HasPrefix(name, "refs/tags/") {
+			repo.refs[name] = parseID(string(r.file(path)))
+		}
+	}
+	return repo
+}
+
+func parseID(text string) gitformat.ID {
+	id, _ := gitformat.ParseID(strings.TrimSpace(text))
+	return id
+}
+
+// findFetched starts from the last fetch, the remotes' branches and the tags that came with the clone, which are packed.
+func (r *repository) findFetched() {
+	for _, id := range fetchedHead().FindAllString(string(r.file(r.GitDir+"/FETCH_HEAD"))+string(r.file(r.CommonDir+"/FETCH_HEAD")), -1) {
+		r.addFetched(parseID(id))
+	}
+	pushesLast := distantRemote().Match(r.file(r.CommonDir + "/config")) // one to a folder of the sandbox saves nothing
+	for name, id := range r.refs {
+		if push := firstPush().FindSubmatch(r.file(r.CommonDir + "/logs/" + name)); push != nil && !pushesLast {
+			r.addFetched(parseID(string(push[1])))
+		} else if strings.HasPrefix(name, "refs/remotes/") || strings.HasPrefix(name, "refs/tags/") {
+			r.addFetched(id)
+		}
+	}
+}
+
+type noCache struct{}
+
+func (noCache) Get(int64) (string, []byte) { return "", nil }
+func (noCache) Put(int64, string, []byte)  {}
+
+func (r *repository) head() gitformat.ID {
+	text := strings.TrimSpace(string(r.file(r.GitDir + "/HEAD")))
+	ref, isSymbolic := strings.CutPrefix(text, "ref: ")
+	if isSymbolic {
+		text = strings.TrimSpace(string(r.file(r.CommonDir + "/" + ref)))
+	}
+	return cmp.Or(parseID(text), r.refs[ref])
+}
+
+// localTips returns the commits of the branches and the stash.
+func (r *repository) localTips() (tips []gitformat.ID) {
+	for _, name := range slices.Sorted(maps.Keys(r.refs)) {
+		if name == "refs/stash" || strings.HasPrefix(name, "refs/heads/") {
+			tips = append(tips, r.refs[name])
+		}
+	}
+	return tips
+}
+
+// isWhole reports whether git has written every file of HEAD.
+func (r *repository) isWhole() bool {
+	index, _, _ := r.branch.OwnFile(r.GitDir + "/index")
+	sparse, _, _ := r.branch.OwnFile(r.GitDir + "/info/sparse-checkout")
+	return index != 0 && sparse == 0
+}
+
+// object returns the content of one. The trunk's are there for a work tree, and for a clone of the workspace.
+func (r *repository) object(id gitformat.ID) (content []byte) {
+	if id == (gitformat.ID{}) || !r.step(1+len(r.packs)) {
+		return nil
+	}
+	_, content, err := gitformat.ParseLoose(r.file(r.CommonDir+"/objects/"+id.String()[:2]+"/"+id.String()[2:]), objectSize)
+	for i := 0; err != nil && i < len(r.packs); i++ {
+		if offset, _ := r.packs[i].Find(id); offset > 0 {
+			_, content, err = r.packs[i].Read(offset, objectSize)
+		}
+	}
+	if err != nil {
+		_, content, _ = r.trunk.Object(id)
+	}
+	r.step(len(content) / stepBytes)
+	return content
+}
+
+func (r *repository) commit(id gitformat.ID) (commit gitformat.Commit, unix int64) {
+	commit, _ = gitformat.ParseCommit(r.object(id))
+	if found := committerTime().FindStringSubmatch(commit.Text); found != nil {
+		unix, _ = strconv.ParseInt(found[1], 10, 64)
+	}
+	return commit, unix
+}
+
+func (r *repository) isTrunks(id gitformat.ID) bool {
+	kind, _, _ := r.trunk.Object(id)
+	return kind == gitformat.KindCommit
+}
+
+func (r *repository) addFetched(id gitformat.ID) {
+	if !r.fetched[id] && !r.isTrunks(id) {
+		_, r.frontier[id] = r.commit(id)
+	}
+	r.fetched[id] = true
+}
+
+// isFetched reports whether a commit of some time is the trunk's, or an ancestor of one that was fetched.
+func (r *repository) isFetched(id gitformat.ID, unix int64) bool {
+	for found := !r.isTrunks(id); found && !r.fetched[id] && r.step(len(r.frontier)/stepBytes); {
+		found = false
+		for next, time := range r.frontier {
+			if time >= unix-clockSkew && !r.fetched[id] {
+				commit, _ := r.commit(next)
+				delete(r.frontier, next)
+				for _, parent := range commit.Parents {
+					r.addFetched(parent)
+				}
+				found = true
+			}
+		}
+	}
+	return r.fetched[id] || r.isTrunks(id)
+}
+
+// ownCommits returns the commits up to one that the run has made, starting with that one, and the others that they rest on.
+func (r *repository) ownCommits(tip gitformat.ID) (own, bases []gitformat.ID) {
+	seen := map[gitformat.ID]bool{{}: true}
+	for next := []gitformat.ID{tip}; len(next) > 0 && r.step(1); next = next[1:] {
+		if id := next[0]; !seen[id] {
+			seen[id] = true
+			if commit, unix := r.commit(id); r.isFetched(id, unix) {
+				bases = append(bases, id)
+			} else {
+				own, next = append(own, id), append(next, commit.Parents...)
+			}
+		}
+	}
+	return own, bases
+}
+
+func (r *repository) rootOf(id gitformat.ID) gitformat.ID {
+	root, known := r.roots[id]
+	if !known {
+		commit, _ := r.commit(id)
+		root, r.roots[id] = commit.Tree, commit.Tree
+	}
+	return root
+}
+
+func (r *repository) tree(id gitformat.ID) gitformat.Tree {
+	tree, known := r.trees[treeKey{r, id}]
+	if !known {
+		tree, _ = gitformat.ParseTree(r.object(id))
+		if r.names += 1 + len(tree); r.names > cachedNames {
+			clear(r.trees)
+			r.names = len(tree)
+		}
+		r.trees[treeKey{r, id}] = tree
+	}
+	return tree
+}
+
+// fileIn returns the one that a commit has at a path. A submodule is none.
+func (r *repository) fileIn(commit gitformat.ID, path string) side {
+	file, dir := gitformat.Node{}, r.rootOf(commit)
+	for name := range strings.SplitSeq(path, "/") {
+		if r.step(1) {
+			file, dir = r.tree(dir)[name].Split()
+		}
+	}
+	if file.Mode == gitformat.ModeSubmodule {
+		return side{}
+	}
+	return side{Node: file, in: r}
+}
+
+// eachDifference visits the paths at which two trees have different files.
+func (r *repository) eachDifference(dir string, a, b gitformat.ID, visit func(path string) error) error {
+	if a == b {
+		return nil
+	}
+	one, other := r.tree(a), r.tree(b)
+	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(one)), maps.Keys(other)))))
+	for _, name := range names {
+		path := keys.Child(dir, name)
+		if !r.step(1 + len(path)/stepBytes) {
+			return r.failure()
+		}
+		if name == "" || limits.CheckPath(path) != nil { // which ends the descent into a tree that holds itself
+			continue
+		}
+		fileA, treeA := one[name].Split()
+		fileB, treeB := other[name].Split()
+		if fileA != fileB {
+			if err := visit(path); err != nil {
+				return err
+			}
+		}
+		if err := r.eachDifference(path, treeA, treeB, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+# A work tree landed as a copy of the project
+
+**Who found it.** A tester of coding agents, a model that wrote none of the code.
+
+**How it showed.** An agent made a work tree under `.claude/worktrees`, and exited. The run committed a copy of every file. If the agent had not merged, its fix was only in the copy.
+
+**Cause.** Only `.git` itself was scratch.
+
+**Fix.** [Such a folder is scratch, and an edit that is only there aborts the run](../nested-work-trees.md).
+
+**Test.** `faults/git/work-tree-lands-as-a-copy.sh`, `faults/git/nested-repository-loses-work.sh` and `TestRandomNestedTreesLandNoCopyAndLoseNoEdit`.

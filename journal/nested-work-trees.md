@@ -1,0 +1,32 @@
+# Work trees and clones inside the workspace
+
+Coding agents make work trees by themselves, under the project's folder. An edit of one file in a project of 200 [landed 400 files](bugs/work-tree-lands-as-a-copy.md).
+
+**The invariant.** No file that git copied from a repository into a new folder lands, and no run succeeds while the only copy of an edit is there.
+The first half is in `findScratch`, which every commit, diff, search and snapshot uses. The second is package `nested`, which runs when the branch is sealed and when its changes are kept.
+
+## The options, all judged on paper
+
+| option | verdict |
+| --- | --- |
+| Make such a folder scratch, and no more | An agent that never merges reports success, and its fix is gone. That is worse than the copy |
+| Abort whenever one is left | It fails every agent that merged and did not tidy up, and every clone that was only read |
+| Merge the work tree for the agent | Nothing says that it was not an experiment, or which of two was meant |
+| Run `git status` there at the exit | It needs a sandbox after the agent's has gone, and runs the agent's settings and hooks. A branch that moved would need it too |
+| Compare in the worker | Chosen. It already parses objects, packs and indexes |
+
+## What counts
+
+- **A copy** has a `.git` file, a remote, or has fetched. A bare `git init`, as `rails new` runs it, has only the agent's own files. Those landed in 0.5, and still do.
+  A folder that has committed files is no copy either: git goes into it, and making its new files scratch would land half an update.
+- **An edit** is a difference from the trunk's or fetched commit that the tree's own commits rest on. The index cannot say that, since it forgets at each commit. A push counts as a copy only if the remote is no local path.
+- **The workspace has it** if its file has the change, or one of the commits that lead to its `HEAD` does. Ancestry alone fails after a refresh, which gives those commits new ids, and after a pick or a patch.
+- **An ignored work tree** is judged too, since agents' own guides say to ignore that folder. An ignored clone is not: builds download and patch those.
+- Whatever cannot be read counts as an edit, so a mistake costs an abort and never a loss.
+
+The edits are kept as dropped writes. As ordinary changes, an `apply` would have landed the fix in the copy and reported success.
+They were first kept under the tree's paths, and a repair then had to write the copy. A work tree's now have the workspace's own.
+
+## What failed
+
+The first version read the trunk through the repository that git uses. Loading a directory there can record a read, and a sealed branch holds such a call until its verdict, so an open branch's commit hung. The generator's sixth seed found it. `gitrepo.Peek` loads directories apart.
