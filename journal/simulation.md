@@ -114,6 +114,7 @@ Each is planted from the simulator's side of the real code's ports, and must be 
 | a cache that is not told of changes | stores leave the paths out of their replies | the same |
 | ignoring searches | they are dropped from a commit | a tool did not land what it does alone |
 | ignoring a check's reads | one file is dropped from a commit's reads | a check did not pass on what landed |
+| a move without the work that was set aside | it is taken out of the parcel | a closed branch did not keep its changes |
 
 ## Every fault and check
 

@@ -105,7 +105,7 @@ func (s *simulation) awaitTurn(ctx context.Context, ready func(wake func()) bool
 func (m runMachine) Run(ctx context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {
 	for _, pair := range command.Env {
 		if t := m.sim.tools[strings.TrimPrefix(pair, agent.RunVariable+"=")]; t != nil {
-			return m.runTool(ctx, t, command), nil
+			return m.runTool(ctx, t, command)
 		}
 	}
 	return m.runMember(ctx, command)

@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -68,6 +69,8 @@ const (
 	IgnoreSearches Bug = "ignoring searches"
 	// IgnoreCheckReads leaves the files that a check reads out of validation.
 	IgnoreCheckReads Bug = "ignoring a check's reads"
+	// MoveWithoutWork leaves the work that an open branch has set aside on the worker that it leaves.
+	MoveWithoutWork Bug = "a move leaves out the work that was set aside"
 )
 
 func (b Bug) sequencerDisk(fs vfs.FS) vfs.FS {
@@ -228,4 +231,17 @@ func (b Bug) tamper(node string, request *pb.Request, a *auditor, sequence func(
 	}
 	request.Attempt.Serial, request.Attempt.Number = response.Start.Serial, 1
 	return sequence(request)
+}
+
+func (b Bug) tamperWithMove(parcel *lifecycle.Parcel) *lifecycle.Parcel {
+	if b != MoveWithoutWork {
+		return parcel
+	}
+	moving := new(pb.MovingRun)
+	if state, _ := parcel.State(0); moving.UnmarshalVT(state) != nil { // it is more than one piece
+		return parcel
+	}
+	moving.Work = nil
+	state, _ := moving.MarshalVT() // it has no field that can fail
+	return &lifecycle.Parcel{State: lifecycle.PiecesOf(state), Scratch: parcel.Scratch}
 }

@@ -194,7 +194,7 @@ func nameOfMove(request *pb.Execute) moveName {
 func (s *simulation) sendMove(request *pb.Execute, parcel *lifecycle.Parcel) error {
 	i := slices.IndexFunc(s.workers, func(w *workerNode) bool { return w.Name == request.LostWorker })
 	from, to := s.workers[i], s.workers[(i+1)%len(s.workers)]
-	to.parcels[nameOfMove(request)] = parcel
+	to.parcels[nameOfMove(request)] = s.Bug.tamperWithMove(parcel)
 	from.Spawn(func() { _, _ = callOnce(from.link, to.Machine, request, to.execute) })
 	s.Sleep(s.Between(0, world.Pick(s.World, 20*time.Millisecond, time.Second)))
 	return errors.New("no answer")

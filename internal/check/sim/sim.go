@@ -94,6 +94,8 @@ const (
 	QueueBackedUp      Event = "queue backed up"
 
 	ToolLanded Event = "tool committed"
+	ToolMoved  Event = "tool's open branch left its worker"
+	ToolClosed Event = "tool's open branch was closed"
 	Checked    Event = "check ran"
 )
 
@@ -106,7 +108,7 @@ func Events() []Event {
 		Queued, Shed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
 		SnapshotLanded, SnapshotWasStale, FamilyHadLanded, BranchMoved, MovedOnSignal, Preempted, Interrupted,
 		QueuedRunLanded, QueuedRunWasLive, QueuedRunCancelled, QueuedRunRetried, PredecessorFailed, SchedulerReplaced,
-		QueueBackedUp, ToolLanded, Checked,
+		QueueBackedUp, ToolLanded, ToolMoved, ToolClosed, Checked,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)

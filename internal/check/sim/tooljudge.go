@@ -33,6 +33,8 @@ func (s *simulation) landTool(t *tool) bool {
 	case record.Outcome == api.Committed && !s.RetainOne: // or the version before is gone
 		s.judgeTool(t, record)
 	case t.broken && record.Reason == api.ReasonCheckFailed:
+	case t.recovery == closeFromOutside && record.Reason == api.ReasonClosed:
+		s.judgeClosed(t, result.Receipt)
 	case t.recovery == applyLater && result.Receipt.ChangesKept:
 		record.Reason = "diverged" // changes that no longer apply are not tried again
 	case record.Outcome == api.Aborted:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ type tool struct {
 	recovery recovery
 	// broken says that any check of its work fails.
 	broken bool
+	caller
 }
 
 type recovery int
@@ -40,6 +42,7 @@ type recovery int
 const (
 	runAgain recovery = iota
 	restartInPlace
+	closeFromOutside
 	applyLater
 	repairInPlace
 	repairByCommand
@@ -121,7 +124,7 @@ func (s *simulation) toolSpec(t *tool) *api.RunSpec {
 		spec.AutoApply = &api.Apply{Check: []string{checkCommand}}
 	case repairByCommand:
 		spec.RepairCommand = []string{repairCommand}
-	case repairFromOutside:
+	case repairFromOutside, closeFromOutside:
 		spec.Open, spec.RepairCommand = true, spec.Command
 	}
 	return spec
@@ -143,8 +146,10 @@ func (t *tool) report(fs branch.FS, think func()) error {
 		fmt.Fprintln(&report, step(fs))
 		think()
 	}
-	return writeFile(fs, toolsDir+"/reports/"+t.id, report.String())
+	return writeFile(fs, t.reportFile(), report.String())
 }
+
+func (t *tool) reportFile() string { return toolsDir + "/reports/" + t.id }
 
 // mend does again whatever rested on stale reads. If it is told of none, it trusts all of its work.
 func (t *tool) mend(fs branch.FS, stale []agent.Stale) error {
@@ -171,14 +176,17 @@ type toolProcess struct {
 }
 
 // runTool exits 1 after an error, which fails the simulation unless the attempt had been stopped.
-func (m runMachine) runTool(ctx context.Context, t *tool, command *lifecycle.Command) lifecycle.Exit {
+func (m runMachine) runTool(ctx context.Context, t *tool, command *lifecycle.Command) (lifecycle.Exit, error) {
 	p := toolProcess{t, command, m.sim, branch.FS{Branch: command.Mount}, m.ScriptClock(ctx)}
 	m.sim.Note("%s starts %v, and recovers in way %d", t.id, command.Argv, t.recovery)
-	if err := p.run(); err != nil {
-		m.sim.Note("%s %v fails: %v", t.id, command.Argv, err)
-		return lifecycle.Exit{Code: 1}
+	err := p.run()
+	if err == nil {
+		return lifecycle.Exit{}, nil
 	}
-	return lifecycle.Exit{}
+	if m.sim.Note("%s %v fails: %v", t.id, command.Argv, err); !errors.Is(err, lifecycle.ErrClosed) {
+		err = nil
+	}
+	return lifecycle.Exit{Code: 1}, err
 }
 
 func (p toolProcess) think() { _ = p.clock.Sleep(p.sim.Between(0, 400*time.Millisecond)) } // the next call fails too
@@ -187,7 +195,9 @@ func (p toolProcess) run() error {
 	switch name := p.Argv[len(p.Argv)-1]; {
 	case name == checkCommand:
 		return p.check()
-	case name == repairCommand || p.Open != nil && p.Open.Inherited() != nil:
+	case p.Open != nil:
+		return p.drive()
+	case name == repairCommand:
 		stale, _ := p.Socket.Stale() // it cannot fail
 		return p.mend(p.fs, stale)
 	}
@@ -217,12 +227,6 @@ func (p toolProcess) submit() (again bool, err error) {
 		}
 		p.think()
 		return p.hear(p.Socket.DeliverSubmitOrRefresh())
-	case repairFromOutside:
-		conflict := p.Open.Commit("")
-		if conflict.GetRestarted() {
-			return true, p.work(p.fs, p.think)
-		}
-		return conflict != nil, p.mendFromOutside(conflict)
 	}
 	return again, err
 }
@@ -235,14 +239,4 @@ func (p toolProcess) hear(delivery agent.Delivery, err error) (changed bool, _ e
 		return false, err
 	}
 	return true, p.mend(p.fs, delivery.Stale)
-}
-
-// mendFromOutside refreshes first, which pays for the stale names that the tool would not come upon again.
-func (p toolProcess) mendFromOutside(conflict *api.BranchConflict) error {
-	if conflict == nil {
-		return nil
-	}
-	p.think()
-	_, err := p.hear(p.Socket.DeliverRefresh())
-	return err
 }
