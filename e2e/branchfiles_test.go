@@ -98,6 +98,7 @@ func TestABranchsFilesAreExactAndRecorded(t *testing.T) {
 				snapshot := strings.TrimSpace(c.ok("branch", "snapshot", branch.ID))
 				succeeds(branch.Close(ctx))(t)
 				branch = succeeds(lossy.Open(ctx, &api.RunSpec{FromSnapshot: snapshot}))(t)
+			case m.outdated[path] && !m.used[path] && action < 11: // the branch may or may not have advanced past that change
 			case action < 4:
 				read(path)
 			case action < 8:
@@ -216,6 +217,10 @@ func TestMaskedOutputSaysSo(t *testing.T) {
 			t.Errorf("in Go, cat %s said %q: %v", path, &said, err)
 		}
 	}
+	b.exec("echo mine >> plain")
+	c.sh("echo postgres > plain")
+	contains(t, c.exits(6, "branch", "commit", b.id).stdout, "+***", "secret in this diff")
+	c.put("plain", "post")
 	c.python(pythonRaises + `
 import warnings
 from branchyard.cluster import Cluster, ClusterError, MaskedOutput

@@ -112,7 +112,13 @@ func (o *Open) Activity() Activity {
 
 func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {
 	conflict := &api.BranchConflict{}
-	text := func(diff string) string { return strings.ToValidUTF8(o.session.Output.secrets.Mask(diff), "\uFFFD") }
+	text := func(diff string) string {
+		safe := o.session.Output.secrets.Mask(diff)
+		if safe != diff { // a caller may apply it
+			safe += "# A secret in this diff was replaced by ***. `branch read` gives a file's exact bytes.\n"
+		}
+		return strings.ToValidUTF8(safe, "\uFFFD")
+	}
 	for _, item := range stale {
 		conflict.Stale = append(conflict.Stale, &api.StalePath{
 			Path: o.session.shown([]string{item.Path})[0], Version: item.Version, Run: item.Run,
