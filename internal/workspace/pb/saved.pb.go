@@ -1515,7 +1515,9 @@ type SavedCalls struct {
 	Worked     bool                `protobuf:"varint,5,opt,name=worked,proto3" json:"worked,omitempty"`
 	Untold     bool                `protobuf:"varint,6,opt,name=untold,proto3" json:"untold,omitempty"`
 	// The time limit that each request for more gave, in milliseconds.
-	Extensions    map[string]uint32 `protobuf:"bytes,7,rep,name=extensions,proto3" json:"extensions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Extensions map[string]uint32 `protobuf:"bytes,7,rep,name=extensions,proto3" json:"extensions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The run knows that the conflict has been heard. Release 0.5 never says so, since its moves lose that.
+	PassedOn      bool `protobuf:"varint,8,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1599,13 @@ func (x *SavedCalls) GetExtensions() map[string]uint32 {
 		return x.Extensions
 	}
 	return nil
+}
+
+func (x *SavedCalls) GetPassedOn() bool {
+	if x != nil {
+		return x.PassedOn
+	}
+	return false
 }
 
 type SavedRepository_Commit struct {
@@ -2016,7 +2025,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\twaited_ns\x18\x05 \x01(\x03R\bwaitedNs\x12\x15\n" +
 	"\x06cpu_ns\x18\x06 \x01(\x03R\x05cpuNs\x124\n" +
 	"\x05calls\x18\b \x01(\v2\x1e.branchyard.cluster.SavedCallsR\x05calls\x12\x16\n" +
-	"\x06notice\x18\t \x01(\tR\x06notice\"\xca\x04\n" +
+	"\x06notice\x18\t \x01(\tR\x06notice\"\xe7\x04\n" +
 	"\n" +
 	"SavedCalls\x12B\n" +
 	"\bcommands\x18\x01 \x03(\v2&.branchyard.cluster.SavedCalls.CommandR\bcommands\x12\x18\n" +
@@ -2029,7 +2038,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x06untold\x18\x06 \x01(\bR\x06untold\x12N\n" +
 	"\n" +
 	"extensions\x18\a \x03(\v2..branchyard.cluster.SavedCalls.ExtensionsEntryR\n" +
-	"extensions\x1a=\n" +
+	"extensions\x12\x1b\n" +
+	"\tpassed_on\x18\b \x01(\bR\bpassedOn\x1a=\n" +
 	"\x0fExtensionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\xc3\x01\n" +

@@ -636,6 +636,7 @@ func (m *SavedCalls) CloneVT() *SavedCalls {
 	r.Unrepaired = m.Unrepaired
 	r.Worked = m.Worked
 	r.Untold = m.Untold
+	r.PassedOn = m.PassedOn
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*SavedCalls_Command, len(rhs))
 		for k, v := range rhs {
@@ -1755,6 +1756,9 @@ func (this *SavedCalls) EqualVT(that *SavedCalls) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.PassedOn != that.PassedOn {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3620,6 +3624,16 @@ func (m *SavedCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedOn {
+		i--
+		if m.PassedOn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Extensions) > 0 {
 		for k := range m.Extensions {
 			v := m.Extensions[k]
@@ -4501,6 +4515,9 @@ func (m *SavedCalls) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.PassedOn {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9702,6 +9719,26 @@ func (m *SavedCalls) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Extensions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassedOn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15046,6 +15083,26 @@ func (m *SavedCalls) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Extensions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassedOn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
