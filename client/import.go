@@ -29,6 +29,8 @@ type File struct {
 	Merge bool
 	// Of two new files, the one with the higher Order gets the later modification time.
 	Order uint32
+	// Built says that it counts as written by a build tool.
+	Built bool
 
 	// unchanged says that the file is as the header's base has it. The import conflicts if it does not stay so.
 	unchanged bool
@@ -128,7 +130,7 @@ func (s *importSender) sendFile(file File) error {
 	}
 	piece := &api.ImportFile{
 		Path: api.QuotePath(file.Path), Delete: file.Delete, Mode: file.Mode, Size: uint64(file.Size),
-		ExpectSha256: file.ExpectSHA256, Merge: file.Merge, Order: file.Order,
+		ExpectSha256: file.ExpectSHA256, Merge: file.Merge, Order: file.Order, Built: file.Built,
 	}
 	for offset := int64(0); ; piece = (&api.ImportFile{}) {
 		end := min(offset+batchBytes, file.Size)

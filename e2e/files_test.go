@@ -57,7 +57,7 @@ func TestOrdinaryProgramsWorkInTheMount(t *testing.T) {
 	if got := c.sh("cat link; stat -c %a made"); got != "by python\n600\n" {
 		t.Errorf("got %q", got)
 	}
-	if before, after := c.sh("stat -c %Y kept.log; printf 'b\\ntwo\\n' > kept.log"), c.sh("stat -c %Y kept.log"); before == after {
+	if before, after := c.sh("stat -c %.9Y kept.log; printf 'b\\ntwo\\n' > kept.log"), c.sh("stat -c %.9Y kept.log"); before == after {
 		t.Errorf("the content changed, and the time stayed %s", before)
 	}
 }

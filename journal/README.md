@@ -132,6 +132,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [what-is-scratch](what-is-scratch.md) | How is a moved file told from its backup? |
 | [order-of-files](order-of-files.md) | How do renames, dates, refreshes and snapshots keep the order that `make` needs? |
+| [outputs-and-sources](outputs-and-sources.md) | How is every mistake in file times made an extra rebuild? |
 | [file-times](file-times.md) | How does other content get another time, with nobody waiting for a clock? |
 | [caches-for-checks](caches-for-checks.md) | How does a check build warm without trusting a cache, and how is a cache trimmed under live runs? |
 | [cold-checks](cold-checks.md) | Why does a check start cold, and what may agents share? *It supersedes much of the entries before and after it* |

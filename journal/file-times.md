@@ -1,5 +1,7 @@
 # File times without waiting
 
+*The lead on the clock, and the later second that it gave, have [since gone](outputs-and-sources.md#no-time-ahead-of-the-clock).*
+
 ## The problem
 
 Release 0.3 tried to give three things with one stored number: other content has another time, a rewrite of the same size has another

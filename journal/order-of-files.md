@@ -1,5 +1,7 @@
 # One order of files
 
+*Dates are now shown as they are set, and moves follow [outputs-and-sources](outputs-and-sources.md).*
+
 [File times](file-times.md) kept two orders, of shown times and of changes, and each copy of a branch chose one. Now a file has one place, which only new content or a touch moves.
 `TestABranchOrdersItsFilesAsALocalFolderDoes` makes the same random changes to a branch and a folder, with commits, refreshes and snapshots between. Release 0.4 fails 149 of its 150 seeds.
 

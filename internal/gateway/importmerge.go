@@ -56,6 +56,6 @@ func (i *importer) editOf(ctx context.Context, file *uploaded, seen, present *pb
 	if err != nil || bytes.Equal(current, wanted) || i.editBytes.Add(int64(change.SizeVT()+len(file.path)+editOverhead)) > importEditBytes {
 		return nil, nil //nolint:nilerr // what the rule does not cover is a replacement
 	}
-	mtime := filetime.Stored(filetime.Replacing(now, present, uint64(len(wanted))))
+	mtime := filetime.Stored(filetime.Replacing(now, present))
 	return &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: file.path, Edit: change, MtimeNs: mtime}, nil
 }

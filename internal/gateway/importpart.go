@@ -73,6 +73,7 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 			}
 		}
 		m := mutationOf(file, old, oldHash, now)
+		i.giveAge(m, file, old, oldHash)
 		i.count(file, m)
 		switch {
 		case m == nil:
@@ -144,7 +145,7 @@ func mutationOf(file *uploaded, old *pb.Entry, oldHash []byte, now int64) *pb.Mu
 	if exists && old.Mode == file.mode && bytes.Equal(oldHash, body.Sha256) {
 		return nil
 	}
-	mtime := filetime.Stored(filetime.Replacing(now, old, file.size))
+	mtime := filetime.Stored(filetime.Replacing(now, old))
 	retypes := exists && (old.Mode^file.mode)&syscall.S_IFMT != 0
 	return &pb.Mutation{Op: pb.Mutation_PUT_FILE, Key: file.path, Creates: !exists, Retypes: retypes, Mode: file.mode, MtimeNs: mtime, Body: body}
 }

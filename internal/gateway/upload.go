@@ -30,6 +30,7 @@ type uploaded struct {
 	expect []byte
 	merge  bool
 	order  uint32
+	built  bool
 	size   uint64
 	data   []byte
 	spool  *os.File
@@ -106,7 +107,7 @@ func (u *upload) check(piece *api.ImportFile) (*uploaded, error) {
 	}
 	file := &uploaded{
 		path: path, delete: piece.Delete, mode: cmp.Or(piece.Mode, 0o644), expect: piece.ExpectSha256, merge: piece.Merge,
-		size: cmp.Or(piece.Size, uint64(len(piece.Data))), data: piece.Data, order: piece.Order,
+		size: cmp.Or(piece.Size, uint64(len(piece.Data))), data: piece.Data, order: piece.Order, built: piece.Built,
 	}
 	if file.mode&syscall.S_IFMT == 0 {
 		file.mode |= syscall.S_IFREG

@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -123,6 +124,9 @@ func (v view) shows(path string, entry *pb.Entry) bool {
 
 func publicEntry(path string, entry *pb.Entry) *api.Entry {
 	public := &api.Entry{Path: api.QuotePath(path), Mode: entry.Mode, Size: entry.Size, Version: entry.Version, MtimeNs: entry.MtimeNs}
+	if entry.Kind == pb.Entry_FILE {
+		public.Built, public.Place = entry.Age.GetBuilt(), uint64(filetime.StampOf(entry).Place)
+	}
 	if entry.Kind == pb.Entry_DIRECTORY {
 		public.Mode = syscall.S_IFDIR | 0o755
 	} else if entry.Edits == 0 {

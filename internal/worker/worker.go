@@ -102,7 +102,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
 	w.host.Lengths = new(lifecycle.AttemptLengths)
-	w.host.WriteTimes = &filetime.Issuer{}
+	w.host.WriteTimes = &filetime.Issuer{Sleep: time.Sleep}
 	w.host.GitCache = gitrepo.NewCache(cacheBytes(memoryBytes) / cachePerGitCache)
 	w.host.Invalidations = newInvalidations(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)

@@ -573,6 +573,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A snapshot made an output newer than its source](snapshot-makes-output-newer-than-source.md) | times | fixed |
 | [A move makes an output newer than its source in scratch](move-makes-output-newer-than-scratch.md) | times | fixed |
 | [A source from /tmp was older than its output](file-moved-from-tmp-is-older-than-output.md) | times | fixed |
+| [A new folder looked old](new-folder-looks-old.md) | times | fixed |
+| [A change time could be set back](change-time-can-be-set-back.md) | times | fixed |
 | [A source whose edit was dropped was older than the output](repair-leaves-rewritten-source-older-than-output.md) | times | fixed |
 | [A touched stamp was older than its outputs](touch-makes-make-commit-stale-output.md) | times | fixed |
 | [Quick rewrites share a second (open)](quick-rewrites-share-a-second.md) | times | open |
@@ -736,12 +738,12 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
 | [A check passes when it is out of descriptors](check-passes-out-of-descriptors.md) | checks | fixed |
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
-| [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | partly fixed |
-| [A folder was older than what it outdated](folder-is-older-than-what-it-outdates.md) | times | partly fixed |
+| [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | fixed |
+| [A folder was older than what it outdated](folder-is-older-than-what-it-outdates.md) | times | fixed |
 | [Python missed a module that was moved into a folder](python-misses-a-module-moved-into-a-folder.md) | times | fixed |
 | [A built folder looked new in a snapshot](built-folder-looks-new-in-a-snapshot.md) | times | fixed |
-| [The repair of an apply showed a source older than its output](apply-repair-shows-source-older-than-output.md) | times | partly fixed |
-| [A dropped output is newer than the agent's edit (open)](dropped-output-is-newer-than-the-agents-edit.md) | times | open |
+| [The repair of an apply showed a source older than its output](apply-repair-shows-source-older-than-output.md) | times | fixed |
+| [A dropped output is newer than the agent's edit](dropped-output-is-newer-than-the-agents-edit.md) | times | fixed |
 | [A hard link made its source newer](hard-link-makes-its-source-newer.md) | times | fixed |
 | [A kept file shares a second with its edit](kept-file-shares-a-second-with-its-edit.md) | times | fixed |
 | [A caller's check undid the required one](own-check-undoes-the-required-one.md) | checks | fixed |
@@ -872,7 +874,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`image add` failed beside a removal](image-add-fails-beside-a-removal.md) | images | fixed |
 | [The tenant `default`'s limits stopped the operator](default-time-limit-kills-the-operators-revert.md) | tenants | fixed |
 | [Without cgroups, a check that cannot fork may pass](check-passes-out-of-processes-without-cgroups.md) | checks | fixed |
-| [A commit of a chmod or a rename makes a stale output current (open)](chmod-alone-makes-a-stale-output-current.md) | times | open |
+| [A commit of a chmod or a rename makes a stale output current](chmod-alone-makes-a-stale-output-current.md) | times | fixed |
 | [`git commit .` took in a rival's change](commit-of-a-folder-takes-a-rivals-change.md) | git | fixed |
 | [A file that never lands ran its rule's check](ignored-file-runs-a-rule-check.md) | rules | fixed |
 | [A run from a snapshot landed under the old policy](snapshot-run-lands-under-the-old-policy.md) | repairs | fixed |

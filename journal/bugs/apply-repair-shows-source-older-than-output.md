@@ -8,7 +8,6 @@
 
 **Fix.** The stale files that the changes leave alone now come after them, in the order of their commits.
 
-**What is left.** A file whose change was left out stays older, since it [may be an output](dropped-output-is-newer-than-the-agents-edit.md).
-The repair must write that file again, so this shows only if it builds first.
+A file whose change was left out stayed older, since it might have been an output. [Outputs are now known](../outputs-and-sources.md), and applied ones are as old as their fork.
 
-**Test.** `faults/mount/apply-repair-shows-source-older-than-output.sh`. What is left has `faults/mount/apply-repair-shows-a-left-out-source-as-old.sh`, which is expected to fail.
+**Test.** `faults/times/apply-repair-shows-source-older-than-output.sh` and `faults/apply/apply-repair-shows-a-left-out-source-as-old.sh`.

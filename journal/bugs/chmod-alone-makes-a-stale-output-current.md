@@ -1,4 +1,4 @@
-# A commit of a chmod or a rename makes a stale output current (open)
+# A commit of a chmod or a rename makes a stale output current
 
 **Who found it.** A tester of the core, a model that wrote none of the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Files are ordered by the version that last stored them, and a chmod or a rename stores a file again.
 
-**Fix.** None was tried. An entry would need the version of its content as well, which changes the stores' format.
+**Fix.** An entry has the version of its content, and [is ordered by that](../outputs-and-sources.md).
 
-**Test.** `faults/mount/chmod-alone-makes-a-stale-output-current.sh`, whose two cases are expected to fail.
+**Test.** `faults/times/chmod-alone-makes-a-stale-output-current.sh`.

@@ -1,4 +1,4 @@
-# A dropped output is newer than the agent's edit (open)
+# A dropped output is newer than the agent's edit
 
 **Who found it.** A tester of the core, a model that wrote none of the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A dropped write that a kept one followed is [taken for a source](../order-of-files.md#refreshes-and-repairs), and put after all of the agent's writes.
 
-**Fix.** None was tried. The earlier writes could be timed again after the dropped one. That would change the order among the agent's own files, which a refresh keeps today.
+**Fix.** [Outputs are now known](../outputs-and-sources.md), and the agent's edits are timed again after the rival's.
 
-**Test.** `faults/mount/dropped-output-is-newer-than-the-agents-edit.sh`, which is expected to fail.
+**Test.** `faults/times/dropped-output-is-newer-than-the-agents-edit.sh`.

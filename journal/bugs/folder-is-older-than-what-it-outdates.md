@@ -9,7 +9,6 @@
 **Fix.** A change to its names, a `touch`, and a refresh or repair that finds other names there all put a folder after every file so far. A saved branch [keeps that place](built-folder-looks-new-in-a-snapshot.md).
 A removal now counts as the branch's first write, so the [shared second](quick-rewrites-share-a-second.md) can follow one too.
 
-**What is left.** A folder that an earlier commit changed has the attempt's start, which is before an output that is ahead of the clock.
-Putting every folder after every committed file would fix the end of their times at the first look at any folder. Every run would then see quick rewrites in one second. That was rejected on paper.
+A folder that an earlier commit changed has the attempt's start, which was before an output that was ahead of the clock. [No file is ahead now](../outputs-and-sources.md#no-time-ahead-of-the-clock).
 
-**Test.** `faults/mount/folder-is-older-than-what-it-outdates.sh`. Its case `commit` fails unless the machine is too slow to put a file ahead.
+**Test.** `faults/times/folder-is-older-than-what-it-outdates.sh`.

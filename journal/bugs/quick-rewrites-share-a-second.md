@@ -3,7 +3,7 @@
 - **Who found it.** A tester of the faults that the project admits, a model that wrote none of the code.
 - **How it showed.** With its bytecode in `/cache`, Python imported the older of two quick commits of one size, and the run committed the result.
 - **Cause.** A file that is ahead of the clock is shown just before the branch's first write, so two runs within a second show two versions in that second. After a minute of lead, the stored seconds repeat too.
-- **Fix.** None. See below.
+- **Fix.** None. The promise is [withdrawn between runs](../outputs-and-sources.md#no-time-ahead-of-the-clock), and no file is ahead any more. See below for what was tried.
 - **Test.** [faults/admitted/quick-rewrites-share-a-second.sh](../../faults/times/quick-rewrites-share-a-second.sh), which is expected to fail.
 
 One fix was built: show such a file 64 whole seconds before its stored time. The plain case then passed. It failed again once the run had first looked at any recent commit's file, which leaves no room.

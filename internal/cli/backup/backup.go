@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -30,14 +29,13 @@ import (
 )
 
 const (
-	format        = 1
-	manifestName  = "branchyard.json"
-	filePrefix    = "files/"
-	contextName   = "context"
-	counterName   = "counter"
-	messageName   = "message"
-	keyRecord     = "BRANCHYARD.key"
-	versionRecord = "BRANCHYARD.version"
+	format       = 1
+	manifestName = "branchyard.json"
+	filePrefix   = "files/"
+	contextName  = "context"
+	counterName  = "counter"
+	messageName  = "message"
+	keyRecord    = "BRANCHYARD.key"
 )
 
 type manifest struct {
@@ -213,7 +211,7 @@ func (w *writer) put(header *tar.Header, content []byte) {
 func (w *writer) putFile(path string, file *api.File) {
 	header := &tar.Header{Name: filePrefix + path, Mode: int64(file.Entry.Mode &^ syscall.S_IFMT), ModTime: time.Unix(0, file.Entry.MtimeNs)}
 	header.Format = tar.FormatPAX // or the time is rounded to a second
-	header.PAXRecords = map[string]string{versionRecord: strconv.FormatUint(file.Entry.Version, 10)}
+	header.PAXRecords = ageRecords(file.Entry)
 	if file.Entry.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		header.Typeflag, header.Linkname, file.Data = tar.TypeSymlink, string(file.Data), nil
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/storedhistory"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -35,7 +36,7 @@ type Backup struct {
 	manifest manifest
 	hasQueue bool
 	// ages has those of the files, in order and each once.
-	ages []age
+	ages []filetime.Stamp
 	// submodules are the context keys that belong to the tree, and so are restored with the files, as far as they fit.
 	submodules []*api.ContextEntry
 }
@@ -57,7 +58,7 @@ func Open(file *os.File) (*Backup, error) {
 			return io.EOF
 		case strings.HasPrefix(header.Name, filePrefix):
 			b.Files++
-			b.ages = append(b.ages, ageOf(header))
+			b.ages = append(b.ages, stampOf(header))
 		case header.Name == queueName:
 			b.hasQueue = true
 			b.noteQueueKey(header.PAXRecords[keyRecord])
@@ -82,7 +83,7 @@ func Open(file *os.File) (*Backup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
 	}
-	slices.SortFunc(b.ages, age.compare)
+	slices.SortFunc(b.ages, filetime.Stamp.Compare)
 	b.Version, b.ages = b.manifest.Version, slices.Compact(b.ages)
 	return b, nil
 }
@@ -178,11 +179,11 @@ func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error
 		err := b.each(func(header *tar.Header, content io.Reader) error {
 			path, isFile := strings.CutPrefix(header.Name, filePrefix)
 			file := client.File{Path: path, Mode: syscall.S_IFLNK | uint32(header.Mode), Data: []byte(header.Linkname)}
-			if header.Typeflag != tar.TypeSymlink {
+			if file.Built = header.PAXRecords[builtRecord] != ""; header.Typeflag != tar.TypeSymlink {
 				file.Mode, file.Size = syscall.S_IFREG|uint32(header.Mode), header.Size
 				file.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
 			}
-			order, _ := slices.BinarySearchFunc(b.ages, ageOf(header), age.compare)
+			order, _ := slices.BinarySearchFunc(b.ages, stampOf(header), filetime.Stamp.Compare)
 			if file.Order = uint32(order); isFile && !yield(file, nil) {
 				return stopped
 			}

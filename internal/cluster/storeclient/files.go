@@ -40,7 +40,7 @@ func (f *file) decode(encoded []byte, known *file) error {
 func fileOf(e *pb.Entry) *file {
 	return &file{entry: pb.Entry{
 		Kind: e.Kind, Version: e.Version, Mode: e.Mode, MtimeNs: e.MtimeNs, Size: e.Size, Body: e.Body,
-		BaseVersion: e.BaseVersion, Edits: e.Edits, Content: e.Content, HasContent: e.HasContent,
+		BaseVersion: e.BaseVersion, Edits: e.Edits, Content: e.Content, HasContent: e.HasContent, Age: e.Age,
 	}}
 }
 

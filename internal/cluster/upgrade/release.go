@@ -1,12 +1,24 @@
 package upgrade
 
-import "github.com/branchyard/branchyard/internal/workspace/pb"
+import (
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
 
 // Releases are numbered by what follows "0.". Nodes of This one serve beside those of the Last, and of no other.
 const (
 	This = 5
 	Last = 4
 )
+
+// Coming is the release with which this program's nodes register, since it stores what 0.5 does not.
+const Coming = 6
+
+// KeepsAges reports whether commits may give files ages. A store of 0.5 would drop them, and differ from the others.
+func KeepsAges(config *pb.Config) bool {
+	return !slices.ContainsFunc(config.GetNodes(), func(node *pb.Node) bool { return node.Release < Coming })
+}
 
 // ReleaseOf returns the release with which a node registered. All before the last count as one.
 func ReleaseOf(node *pb.Node) uint32 {

@@ -168,7 +168,7 @@ func (m *model) mutate(ctx context.Context, mutation *pb.Mutation) error {
 		if len(body.GetDelta()) > 0 && (s.entry.Edits > 0 || delta.BaseOf(body.Delta) != delta.Under(s.entry)) {
 			misfit = "has a delta against another body than the last of"
 		}
-		*s = state{entry: &pb.Entry{Kind: pb.Entry_FILE, Mode: mutation.Mode, MtimeNs: mutation.MtimeNs, Size: body.GetSize(), Body: body, BaseVersion: m.version}}
+		*s = state{entry: &pb.Entry{Kind: pb.Entry_FILE, Mode: mutation.Mode, MtimeNs: mutation.MtimeNs, Size: body.GetSize(), Body: body, BaseVersion: m.version, Age: mutation.Age}}
 		if sum = body.GetSha256(); body.GetSize() == 0 {
 			sum = storeapi.Sum(nil)
 		}
@@ -217,6 +217,7 @@ func (s *state) buildOn(mutation *pb.Mutation) (sum []byte, misfit string) {
 			return nil, "has an edit that does not fit"
 		}
 		s.content, entry.Size, entry.MtimeNs, entry.Edits = content, uint64(content.Len()), mutation.MtimeNs, entry.Edits+1
+		entry.Age = mutation.Age
 		return storeapi.SumOf(mutation.Edit), ""
 	case pb.Mutation_ADD_COUNTER:
 		entry.Kind = pb.Entry_VALUE

@@ -34,7 +34,7 @@ func (sc *scheduler) handover(held []keys.Key) (files []*pb.Entry) {
 			files = append(files, &pb.Entry{
 				Kind: pb.Entry_FILE, Name: m.Key, Version: commit.Version, BaseVersion: commit.Version, Mode: m.Mode, MtimeNs: m.MtimeNs,
 				Size: m.Body.GetSize(), Body: &pb.Body{Size: m.Body.GetSize(), Sha256: m.Body.GetSha256()},
-				Content: m.Body.GetInline(), HasContent: true,
+				Content: m.Body.GetInline(), HasContent: true, Age: m.Age,
 			})
 		}
 	}

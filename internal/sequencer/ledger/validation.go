@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -85,6 +87,7 @@ func (cv *commitValidator) rebase(submitted []*pb.Mutation) (mutations []*pb.Mut
 	}
 	s := cv.state
 	mutations = slices.Clone(submitted)
+	var afterOutputs int64
 	for i, m := range submitted {
 		if m.Op != pb.Mutation_EDIT_FILE {
 			continue
@@ -101,7 +104,11 @@ func (cv *commitValidator) rebase(submitted []*pb.Mutation) (mutations []*pb.Mut
 		if err != nil {
 			return nil, stale, fmt.Errorf("%q: %w", m.Key, err)
 		}
-		mutations[i] = &pb.Mutation{Op: m.Op, Key: m.Key, Mode: m.Mode, Edit: rebased, MtimeNs: m.MtimeNs}
+		mutations[i] = &pb.Mutation{Op: m.Op, Key: m.Key, Mode: m.Mode, Edit: rebased, MtimeNs: m.MtimeNs, Age: m.Age}
+		if rebased.BaseVersion != m.Edit.BaseVersion && !m.Age.GetBuilt() { // the commit's outputs lack what it merged with
+			afterOutputs = cmp.Or(afterOutputs, filetime.AfterOutputs(submitted))
+			mutations[i].MtimeNs = max(m.MtimeNs, afterOutputs)
+		}
 	}
 	return mutations, stale, nil
 }

@@ -78,7 +78,7 @@ func (a *applier) mutate(s *shard, n name, m *pb.Mutation, inline []byte) (*chan
 	case pb.Mutation_PUT_FILE:
 		a.usePieces(s, m.Body)
 		*a.row.Entry = pb.Entry{
-			Kind: pb.Entry_FILE, Mode: m.Mode, MtimeNs: m.MtimeNs, Size: m.Body.GetSize(), Body: m.Body,
+			Kind: pb.Entry_FILE, Mode: m.Mode, MtimeNs: m.MtimeNs, Size: m.Body.GetSize(), Body: m.Body, Age: m.Age,
 			Content: inline, HasContent: m.Body.GetSerial() == 0 && len(m.Body.GetDelta()) == 0,
 		}
 		return &a.row, nil
@@ -100,6 +100,7 @@ func (a *applier) mutate(s *shard, n name, m *pb.Mutation, inline []byte) (*chan
 			return nil, fmt.Errorf("it edits a file of %d bytes, and the replica has a %s of %d", m.Edit.GetBaseSize(), entry.Kind, entry.Size)
 		}
 		entry.Size, entry.MtimeNs, entry.Edits, row.Edit = edit.Size(m.Edit), m.MtimeNs, entry.Edits+1, m.Edit
+		entry.Age = m.Age
 	case pb.Mutation_ADD_COUNTER:
 		total := big.NewInt(m.Amount)
 		if before, ok := new(big.Int).SetString(string(entry.Content), 10); ok {

@@ -141,7 +141,7 @@ var _ agent.Calls = (*Branch)(nil)
 // New returns a branch with no changes. Its calls fail once ctx ends. The caller must Close it.
 func New(ctx context.Context, world World, options Options) *Branch {
 	now := world.Now()
-	b := &Branch{ctx: ctx, world: world, options: options, mu: world.NewLock(), started: now.UnixNano()}
+	b := &Branch{ctx: ctx, world: world, options: options, mu: world.NewLock()}
 	b.rules = access.Rules{Tenant: options.Tenant, Operator: options.Operator}
 	b.space = space{world: world, limit: spaceLimit(options.Tenant), share: options.Memory, await: options.AwaitMemory}
 	b.guard = guardState{Guard: options.Guard, checked: now}
@@ -158,7 +158,8 @@ func (b *Branch) clear() {
 	b.debts, b.times, b.droppedBy = debts{}, times{}, nil
 	b.space.retained, b.space.values, b.space.names, b.space.searches, b.space.dropped = 0, 0, 0, 0, 0
 	now := b.world.Now()
-	b.pauses = pauses{began: now, lastKey: now}
+	b.pauses, b.times.View = pauses{began: now, lastKey: now}, filetime.Begin(now.UnixNano(), b.version)
+	b.started = now.UnixNano()
 }
 
 // Version returns the version at which everything that the branch has served is true.

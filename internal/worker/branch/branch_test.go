@@ -204,13 +204,14 @@ func TestEffectsNameWhatWasMergedExcusedAndIgnored(t *testing.T) {
 func TestTheTimeChangesWithTheContent(t *testing.T) {
 	w := workspace(t)
 	mtime := func() time.Time {
+		w.Pass(10 * time.Millisecond)
 		info, err := w.Branch(branch.Options{}).Stat("n")
 		must(t, err)
 		return time.Unix(0, info.MtimeNs)
 	}
 	before := mtime()
 	land(t, w, all(write("n", "6\n"), func(b *branch.Branch) error { return branch.FS{Branch: b}.SetMtime("n", before.UnixNano()) }))
-	if after := mtime(); after.Unix() <= before.Unix() {
+	if after := mtime(); !after.After(before) {
 		t.Fatalf("a rewrite of the same size moved the time from %v to %v", before, after)
 	}
 }

@@ -132,6 +132,7 @@ func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {
 	e, old := b.paths[m.Key], from.paths[m.Key].file
 	f := &file{mode: old.mode, byEntry: old.byEntry}
 	b.set(e, f, false)
+	b.takeAge(f, m.Age.GetBuilt(), filetime.Carried(m.Age, m.MtimeNs))
 	f.revision = old.revision
 	e.tracked, e.replaced, f.edit = true, from.paths[m.Key].replaced, m.Edit
 	if m.Edit == nil || old.draft != nil || old.origin.stored != e.base {

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -65,8 +66,6 @@ type entry struct {
 	children map[string]*entry
 	mtimeNs  int64 // when the branch last changed a directory's names
 	shownNs  int64 // the time that was shown for the committed file; zero if none was
-	// The place among the writes at which the branch last left no file here.
-	removedNs int64
 	// The branch has moved to a version at which the files at and under the path are not what it was shown: see arrival.
 	updated bool
 }
@@ -115,6 +114,9 @@ func (b *Branch) checkRoomFor(entries, bytes int) error {
 // learn records what a lookup found.
 func (b *Branch) learn(path string, found *pb.Entry, level reliance) {
 	e := b.entryAt(path)
+	if e.base == nil && found.Age.GetBuilt() { // a move may have timed it as a source
+		e.shownNs = 0
+	}
 	e.base = found
 	e.wasVisible = e.wasVisible || b.rules.CanSee(path)
 	if found.Kind == pb.Entry_FILE {
@@ -155,7 +157,7 @@ func (b *Branch) retain(e *entry) {
 func withoutContent(file *pb.Entry) *pb.Entry {
 	return &pb.Entry{
 		Kind: file.Kind, Version: file.Version, Mode: file.Mode, MtimeNs: file.MtimeNs, Size: file.Size,
-		Body: file.Body.CloneVT(), BaseVersion: file.BaseVersion, Edits: file.Edits,
+		Body: file.Body.CloneVT(), BaseVersion: file.BaseVersion, Edits: file.Edits, Age: file.Age.CloneVT(),
 	}
 }
 
@@ -284,7 +286,7 @@ func (b *Branch) findFile(path string) (*file, error) {
 // fileOf returns the file at an entry that has one.
 func (b *Branch) fileOf(e *entry) *file {
 	if e.file == nil {
-		e.file = &file{entry: e, mode: e.base.Mode, origin: b.originOf(e)}
+		e.file = &file{entry: e, mode: e.base.Mode, origin: b.originOf(e), built: e.base.Age.GetBuilt(), carried: filetime.StampOf(e.base)}
 	}
 	return e.file
 }
@@ -292,16 +294,17 @@ func (b *Branch) fileOf(e *entry) *file {
 func (b *Branch) info(e *entry) (agent.Info, error) {
 	switch {
 	case e.isDir():
-		return agent.Info{Mode: agent.ModeDir | 0o755, MtimeNs: max(b.started, e.mtimeNs)}, nil
+		return agent.Info{Mode: agent.ModeDir | 0o755, MtimeNs: b.dirTime(e)}, nil
 	case e.file != nil && e.changed:
 		return b.fileInfo(e.file), nil
 	case e.isFile():
-		return b.storedInfo(e.base, b.committedTime(e)), nil
+		return b.storedInfo(e.path, e.base, b.committedTime(e)), nil
 	}
 	return agent.Info{}, syscall.ENOENT
 }
 
-func (b *Branch) storedInfo(file *pb.Entry, mtimeNs int64) agent.Info {
+func (b *Branch) storedInfo(path string, file *pb.Entry, mtimeNs int64) agent.Info {
+	b.noteShown(path, int64(file.Size), mtimeNs)
 	return agent.Info{Mode: b.checkedOut(file.Mode), Size: int64(file.Size), MtimeNs: mtimeNs}
 }
 

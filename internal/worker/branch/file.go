@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -31,6 +32,10 @@ type file struct {
 	writtenNs int64 // its place in the order of files; zero until the branch changes or moves it
 	ownTime   bool  // that is the time of a write, and not one that a committed file was shown with
 	mtimeNs   int64 // a date that a program has given it since; zero if there is none
+	changedNs int64 // when its mode, date or names last changed; zero if they have not
+	built     bool  // only a build tool has written it
+	// carried is set if its content is older than the branch's commit will be.
+	carried filetime.Stamp
 
 	origin origin
 	own    buffer
@@ -64,6 +69,9 @@ func (f *file) isLink() bool { return f.mode&agent.ModeType == agent.ModeLink }
 
 func (b *Branch) fileInfo(f *file) agent.Info {
 	info := agent.Info{Mode: f.mode, Size: f.size(), MtimeNs: b.timeOf(f)}
+	if f.entry != nil {
+		b.noteShown(f.entry.path, info.Size, info.MtimeNs)
+	}
 	if !f.ownMode {
 		info.Mode = b.checkedOut(f.mode)
 	}
@@ -83,6 +91,7 @@ func (b *Branch) touch(f *file) {
 	if f.isSpecial() { // a typed call has given it content
 		f.mode = defaultMode
 	}
+	f.built = false // but see FS.rewrite
 	b.stamp(f)
 	b.markChanged(f)
 }

@@ -30,7 +30,7 @@ func (f FS) Forecast(path string) *Forecast {
 	if found.GetKind() != pb.Entry_FILE || !found.HasContent || b.paths[path] != nil && b.paths[path].shownNs != 0 {
 		return nil
 	}
-	info := b.storedInfo(found, b.noteShown(b.storedTime(path, found)))
+	info := b.storedInfo(path, found, b.storedTime(path, found))
 	return &Forecast{info, found.Content, path, b.version, found}
 }
 

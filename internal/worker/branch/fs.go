@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -16,6 +17,8 @@ type FS struct {
 	Program func() string
 	// Words returns its arguments, or none if they cannot be had. The mount sets it.
 	Words func() []string
+	// Builds reports whether a build tool has started it. It is nil if no program is calling.
+	Builds func() bool
 }
 
 // Entry is one name in a directory.
@@ -131,12 +134,7 @@ func (f FS) WriteAt(path string, p []byte, offset int64) error {
 	if err := f.noteChange(false, path); err != nil {
 		return err
 	}
-	return f.withFile("write", path, func(found *file) error {
-		if found.isLink() {
-			return syscall.EINVAL
-		}
-		return f.Branch.writeAt(found, p, offset)
-	})
+	return f.rewrite("write", path, func(found *file) error { return f.Branch.writeAt(found, p, offset) })
 }
 
 // Truncate sets a file's size.
@@ -144,18 +142,13 @@ func (f FS) Truncate(path string, size int64) error {
 	if err := f.noteChange(true, path); err != nil {
 		return err
 	}
-	return f.withFile("truncate", path, func(found *file) error {
-		if found.isLink() {
-			return syscall.EINVAL
-		}
-		return f.Branch.truncate(found, size)
-	})
+	return f.rewrite("truncate", path, func(found *file) error { return f.Branch.truncate(found, size) })
 }
 
 // setAttribute changes a file's metadata. Directories keep none.
 func (f FS) setAttribute(verb, path string, change func(*file)) error {
 	err := f.withFile(verb, path, func(found *file) error {
-		found.writtenNs = f.Branch.placeOf(found)
+		found.writtenNs, found.changedNs = f.Branch.placeOf(found), f.Branch.presentTime()
 		change(found)
 		f.Branch.markChanged(found)
 		return nil
@@ -177,7 +170,7 @@ func (f FS) Chmod(path string, permissions uint32) error {
 
 // SetMtime sets a file's modification time, as this branch sees it. On a directory it does nothing.
 func (f FS) SetMtime(path string, mtimeNs int64) error {
-	return f.setAttribute("touch", path, func(found *file) { f.Branch.setDate(found, mtimeNs) })
+	return f.setAttribute("touch", path, func(found *file) { found.mtimeNs, found.carried = max(1, mtimeNs), filetime.Stamp{} })
 }
 
 // Touch gives a file or directory the time of a write.
@@ -189,7 +182,6 @@ func (f FS) Touch(path string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if e := b.paths[path]; e != nil && e.isDir() {
-		b.beginWrites()
 		b.stampDir(e)
 	}
 	return nil
@@ -218,7 +210,9 @@ func (f FS) add(verb, path string, body func(place *entry) (*entry, error)) (age
 // Create makes an empty file with the given permission bits. It fails with EEXIST if the path is taken.
 func (f FS) Create(path string, permissions uint32) (agent.Info, error) {
 	return f.add("create", path, func(place *entry) (*entry, error) {
-		return f.Branch.create(place, agent.ModeFile|f.permissionsAt(place, permissions&0o777)).entry, nil
+		made := f.Branch.create(place, agent.ModeFile|f.permissionsAt(place, permissions&0o777))
+		made.built = f.byBuildTool()
+		return made.entry, nil
 	})
 }
 
@@ -232,6 +226,7 @@ func (f FS) Symlink(path, target string) (agent.Info, error) {
 		if err := f.Branch.replaceContent(link, []byte(target)); err != nil {
 			return nil, err
 		}
+		link.built = f.byBuildTool()
 		return f.Branch.set(place, link, false), nil
 	})
 }

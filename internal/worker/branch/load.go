@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
@@ -238,6 +239,7 @@ func (b *Branch) loadEntry(e *entry, saved *pb.SavedEntry) {
 
 func (b *Branch) loadFile(e *entry, saved *pb.SavedFile) error {
 	e.file = &file{entry: e, mode: saved.Mode, byEntry: saved.ByEntry, ownTime: saved.OwnTime}
+	e.file.built, e.file.carried = saved.Age.GetBuilt(), filetime.Carried(saved.Age, saved.StoredNs)
 	if saved.Origin != "" {
 		e.file.origin = b.originOf(b.entryAt(saved.Origin))
 	}

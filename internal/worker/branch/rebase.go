@@ -196,7 +196,7 @@ func (b *Branch) rebaseInPlace(drop func(*rebase) error) error {
 		seen: b.version, head: b.version, before: b.snapshot, after: b.snapshot,
 	}
 	r.openDebts()
-	return b.stored(drop(r))
+	return b.stored(r.timing(func() error { return drop(r) }))
 }
 
 // debtOf returns the debt for a name, which is silent until it is owed.

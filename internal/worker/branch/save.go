@@ -191,6 +191,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 	saved.File = &pb.SavedFile{
 		Mode: f.mode, Origin: named.path, Own: make([]byte, f.size()-named.size()),
 		ByEntry: f.byEntry, Revision: f.revision, WrittenNs: b.placeOf(f), MtimeNs: f.mtimeNs, OwnTime: f.ownTime,
+		Age: f.carried.Age(f.built), StoredNs: f.carried.Ns,
 	}
 	_, err := b.readAt(f, saved.File.Own, named.size())
 	return saved, err

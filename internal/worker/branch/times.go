@@ -3,25 +3,21 @@ package branch
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // times is what a branch knows of the times that it has shown. Package filetime has the rules.
 //
-// A branch has one order of files, the one that it shows. Only new content at a path or a touch moves a file in it,
-// and a rename, a commit, a check and a saved branch all keep it.
+// A branch has one order of files, the one that it shows. Only new content at a path, a touch or a move changes a file's
+// place in it. Wherever that order cannot be kept, an output becomes older, so that a mistake costs only a rebuild.
 type times struct {
 	filetime.View
-	// lastWritten is the only file whose time may still move to the next second.
-	lastWritten *file
-	writes      uint64 // the last file revision
-	arrivals    []arrival
-	// recent has the times that were shown and could be taken for the clock's. Programs copy them from file to file,
-	// and archives keep their whole seconds, so it has those too.
-	recent map[int64]bool
+	writes   uint64 // the last file revision
+	arrivals []arrival
+	// foldersNs is the least time of a committed directory, once rivals' outputs have arrived.
+	foldersNs int64
+	seconds   filetime.Seconds
 	// replayedAt is the saved time of a write that is being loaded, if it is to keep that.
 	replayedAt int64
 }
@@ -39,52 +35,44 @@ func (b *Branch) writeClock() int64 {
 
 // stamp gives a file the time of a write.
 func (b *Branch) stamp(f *file) {
-	if b.times.lastWritten != f {
-		b.settleLastWrite()
-	}
-	b.times.lastWritten = f
-	f.writtenNs, f.mtimeNs, f.ownTime = b.times.Write(b.writeClock(), b.version), 0, true
+	f.writtenNs, f.mtimeNs, f.ownTime, f.carried = b.nextTime(), 0, true, filetime.Stamp{}
 }
 
-// nextTime returns the time of a write, for something that is not one.
+// nextTime returns the time of a write.
 func (b *Branch) nextTime() int64 {
-	f := &file{}
-	b.stamp(f)
-	return f.writtenNs
+	now := b.writeClock()
+	return b.times.Write(now)
 }
 
-// beginWrites keeps the committed files that have yet to be shown before the branch's changes, as its first write does.
-func (b *Branch) beginWrites() {
-	if b.times.OwnTimes() == 0 {
-		b.nextTime()
-	}
+// presentTime returns a time that is newer than every file so far, for a change that writes none.
+func (b *Branch) presentTime() int64 {
+	now := b.world.Now().UnixNano()
+	b.times.NoteChange(now)
+	return max(now, b.times.Latest()+1)
 }
 
 // stampDir makes a directory newer than every file so far, since one may have been built from its names.
-// It keeps pace with the clock, since programs that cache listings, such as Python, do not see a nanosecond.
-func (b *Branch) stampDir(e *entry) {
-	e.mtimeNs = max(b.times.Clock(b.world.Now().UnixNano()), b.times.Latest()+1, e.mtimeNs+1)
+func (b *Branch) stampDir(e *entry) { e.mtimeNs = max(b.presentTime(), e.mtimeNs+1) }
+
+// dirTime returns the time to show for a directory. It is newer than every commit, since none says when its names changed.
+func (b *Branch) dirTime(e *entry) int64 {
+	if e.bare() { // it is the branch's own, and may be an output
+		return max(b.started, e.mtimeNs)
+	}
+	return max(b.started, e.mtimeNs, b.times.foldersNs)
 }
 
-// settleLastWrite moves the last write past the file that it replaces. That depends on its size, so it is put off until
-// the time is shown or another file is written.
-func (b *Branch) settleLastWrite() {
-	f := b.times.lastWritten
-	if f == nil || f.entry == nil || f.mtimeNs != 0 || b.times.IsCheckout() {
-		return
-	}
-	f.writtenNs = b.times.Replace(b.writeClock(), f.writtenNs, f.entry.base, uint64(f.size()))
+// awaitClock returns once no time is ahead of the clock.
+func (b *Branch) awaitClock() {
+	b.options.WriteTimes.Await(b.world.Now().UnixNano(), b.times.Latest()+1)
 }
 
 // timeOf returns the time to show for a file.
-func (b *Branch) timeOf(f *file) int64 { return b.noteShown(cmp.Or(f.mtimeNs, b.placeOf(f))) }
+func (b *Branch) timeOf(f *file) int64 { return cmp.Or(f.mtimeNs, b.placeOf(f)) }
 
 // placeOf returns the time that a file has unless a program gives it a date.
 func (b *Branch) placeOf(f *file) int64 {
 	switch {
-	case f == b.times.lastWritten:
-		b.settleLastWrite()
-		return f.writtenNs
 	case f.writtenNs != 0:
 		return f.writtenNs
 	case f.entry != nil:
@@ -98,40 +86,30 @@ func (b *Branch) committedTime(e *entry) int64 {
 	if e.shownNs == 0 {
 		e.shownNs = b.storedTime(e.path, e.base)
 	}
-	return b.noteShown(e.shownNs)
+	return e.shownNs
 }
 
-// noteShown adds a time to the recent ones, and returns it.
-func (b *Branch) noteShown(ns int64) int64 {
-	if !filetime.IsRecent(b.started, ns) {
-		return ns
+// noteShown records the size and time that a program is given for a path.
+func (b *Branch) noteShown(path string, size, ns int64) {
+	const second = 1e9
+	if b.started-second < ns && ns <= b.times.Latest() { // any other shares no second with a move
+		b.times.seconds.Note(path, size, ns)
 	}
-	if b.times.recent == nil {
-		b.times.recent = map[int64]bool{}
-	} else if len(b.times.recent) > 8*len(b.entries) { // keep those that a file still has
-		clear(b.times.recent)
-		for _, e := range b.entries {
-			if b.times.addRecent(e.shownNs); e.file != nil {
-				b.times.addRecent(cmp.Or(e.file.mtimeNs, e.file.writtenNs))
-			}
-		}
-	}
-	b.times.addRecent(ns)
-	return ns
 }
 
-func (t *times) addRecent(ns int64) { t.recent[ns], t.recent[ns-ns%int64(time.Second)] = true, true }
-
-// setDate gives a file a time that a program has chosen.
-func (b *Branch) setDate(f *file, ns int64) {
-	if b.nextTime(); !b.times.recent[ns] {
-		ns = b.times.Date(b.started, b.world.Now().UnixNano(), ns)
+// ChangeTime returns when the branch last changed anything about the file at a path, or zero. It records no read.
+func (f FS) ChangeTime(path string) int64 {
+	b := f.Branch
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if e := b.paths[path]; e != nil && e.file != nil {
+		return max(e.file.writtenNs, e.file.changedNs)
 	}
-	f.mtimeNs = max(1, ns)
+	return 0
 }
 
 // keepTimes readies some files to take their times to other paths, and reports whether all may. One that the branch
-// has not written may not if it takes another's place, where it is new content.
+// has not written may not if it takes another's place, where it is new content, unless both are outputs.
 func (b *Branch) keepTimes(sources, targets []*entry) bool {
 	all := true
 	for i, source := range sources {
@@ -145,7 +123,7 @@ func (b *Branch) keepTimes(sources, targets []*entry) bool {
 			all = all && !target.isFile()
 		default:
 			f.writtenNs = b.times.Renamed(b.placeOf(f))
-			all = all && !target.isFile() && !target.wasFile() &&
+			all = all && (!target.isFile() && !target.wasFile() || f.built && target.isOutput()) &&
 				b.options.WriteTimes.Allows(f.origin.path, filetime.Rename{To: target.path, Ns: f.writtenNs, Size: f.size()})
 		}
 	}
@@ -154,8 +132,8 @@ func (b *Branch) keepTimes(sources, targets []*entry) bool {
 
 // shareTime gives a hard link its source's time.
 func (b *Branch) shareTime(source, link *file) {
-	link.writtenNs, link.ownTime, link.mtimeNs = b.placeOf(source), source.ownTime, source.mtimeNs
-	b.nextTime() // so that neither moves on without the other
+	link.writtenNs, link.ownTime, link.mtimeNs, link.built = b.placeOf(source), source.ownTime, source.mtimeNs, source.built
+	source.changedNs = b.presentTime()
 }
 
 // inTimeOrder returns the indexes of some entries: those of directories first, and then of files from oldest to newest.
@@ -169,38 +147,3 @@ func (b *Branch) inTimeOrder(entries []*entry) []int {
 	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(times[i], times[j]) })
 	return order
 }
-
-// stampEffects gives the written files the times that they are stored with: from now on, a step apart, in their order.
-func (s *sealer) stampEffects() {
-	now := s.world.Now().UnixNano()
-	first := now
-	var written []*pb.Mutation
-	for _, m := range s.effects.Mutations {
-		if m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_EDIT_FILE {
-			e := s.paths[m.Key]
-			first = max(first, filetime.Replacing(now, e.base, uint64(e.file.size())))
-			m.MtimeNs, written = max(e.file.writtenNs, e.file.mtimeNs), append(written, m)
-		}
-	}
-	slices.SortStableFunc(written, byTime)
-	s.orderBackdated(written)
-	for i, m := range written {
-		m.MtimeNs = filetime.Stored(first) + int64(i)*filetime.Step
-	}
-}
-
-// orderBackdated sorts by their dates the files that were written in a row and given earlier ones, as by cp -a or tar.
-// They stay after the writes before them, or their new content would never be built.
-func (s *sealer) orderBackdated(written []*pb.Mutation) {
-	dateOf := func(m *pb.Mutation) int64 { return s.paths[m.Key].file.mtimeNs }
-	for start := 0; start < len(written); {
-		end := start
-		for end < len(written) && dateOf(written[end]) != 0 && dateOf(written[end]) < written[end].MtimeNs {
-			end++
-		}
-		slices.SortStableFunc(written[start:end], func(a, b *pb.Mutation) int { return cmp.Compare(dateOf(a), dateOf(b)) })
-		start = end + 1
-	}
-}
-
-func byTime(a, b *pb.Mutation) int { return cmp.Compare(a.MtimeNs, b.MtimeNs) }

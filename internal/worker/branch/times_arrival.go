@@ -3,6 +3,7 @@ package branch
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
@@ -10,31 +11,50 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// An arrival times the files that one rebase found changed. The branch may have built something from what they were,
-// so they come after its writes. The rivals' other files stay before those, since they were built without them.
+// A move puts every changed source after every output. From oldest to newest, a branch then has:
+//
+//  1. its own outputs, and its scratch files;
+//  2. the rivals' files, in their order;
+//  3. the committed directories;
+//  4. its edits;
+//  5. the rivals' sources that have made a read stale.
+//
+// An output of its own also lands older than what the move brought, in case it is not built again.
+//
+// Steps 2 to 4 make the edits newer, and so cost a rebuild. They are left out if the rivals' files can stay older than
+// all of the branch's: it has looked at none of their outputs, and has none of its own that will land.
+
+// An arrival times rivals' files: all of them if it is whole, or else the sources that are marked as updated.
 type arrival struct {
 	*filetime.Arrival
-	// whole says that the branch had no writes, so that it times all the rivals' files.
 	whole bool
 }
 
 func (b *Branch) arrive(seen, head uint64, whole bool) {
-	b.nextTime() // no write may move past it
 	b.space.names += entryBytes
-	b.times.arrivals = append(b.times.arrivals, arrival{b.times.Arrive(b.writeClock(), seen, head), whole})
+	now := b.writeClock()
+	b.times.arrivals = append(b.times.arrivals, arrival{b.times.Arrive(now, seen, head), whole})
+	if whole {
+		b.times.foldersNs = b.times.Latest() + 1
+	}
 }
 
 // storedTime returns a time for a committed file that has not been shown.
 func (b *Branch) storedTime(path string, stored *pb.Entry) int64 {
+	stamp := filetime.StampOf(stored)
 	if arrivals := b.times.arrivals; len(arrivals) > 0 && stored.GetVersion() > arrivals[0].Seen {
-		updated := b.isUpdated(path)
+		e := b.paths[path]
+		isChangedSource := e != nil && e.updated || !stored.Age.GetBuilt() && b.isUpdated(keys.Parent(path))
 		for _, a := range slices.Backward(arrivals) {
-			if stored.Version > a.Seen && (a.whole || updated) {
-				return a.Committed(stored.Version, stored.MtimeNs)
+			switch {
+			case stamp.Place > filetime.At(a.Seen) && (a.whole || isChangedSource):
+				return a.Committed(stamp)
+			case stored.Version > a.Seen && isChangedSource: // its content is old, but is new at this path
+				return a.Last
 			}
 		}
 	}
-	return b.times.Committed(stored.GetVersion(), stored.GetMtimeNs())
+	return b.times.Committed(stamp)
 }
 
 func (b *Branch) isUpdated(path string) bool {
@@ -46,132 +66,212 @@ func (b *Branch) isUpdated(path string) bool {
 	return false
 }
 
-// An ownWrite is what the branch had done at a path before a rebase. Its file is nil for a removal.
+// An ownWrite is what the branch had done at a path before a move. Its file is nil for a removal.
 type ownWrite struct {
 	entry *entry
 	file  *file
-	ns    int64
-	// These are the file's and the entry's, which the rebase may replace.
-	revision, readAfter uint64
-	contentRead         bool
+	// These are the entry's and the file's, which the move may forget.
 	base                *pb.Entry
-}
-
-// mayFeed reports whether another write may have been built from the file. It came after the agent had read that,
-// and its own file was not committed as the older of the two, as a source is.
-func (w ownWrite) mayFeed(other ownWrite) bool {
-	return w.contentRead && w.readAfter < other.revision && (other.base.GetKind() != pb.Entry_FILE || byCommit(other.base, w.base) >= 0)
+	contentRead         bool
+	readAfter, revision uint64
 }
 
 func (w ownWrite) isDropped() bool { return !w.entry.changed }
-func (w ownWrite) isMerged() bool  { return w.isKept() && w.entry.file != w.file }
 func (w ownWrite) isKept() bool    { return w.entry.changed && w.entry.file != nil }
+func (w ownWrite) isMerged() bool  { return w.isKept() && w.entry.file != w.file }
+func (w ownWrite) isBuilt() bool   { return w.file != nil && w.file.built }
 
-// timing runs moveFiles, and puts what that changes in the order of files.
+// ownWrites returns the removals, and then the files from oldest to newest. A chmod is no write.
+func (b *Branch) ownWrites() (writes []ownWrite) {
+	var changed []*entry
+	for _, e := range b.entries {
+		writes := e.file == nil && e.wasFile() || e.file != nil && (e.file.ownTime || !e.wasFile() || e.file.carried != filetime.StampOf(e.base))
+		if e.changed && writes && !gitignore.InGitDir(e.path) {
+			changed = append(changed, e)
+		}
+	}
+	for _, i := range b.inTimeOrder(changed) {
+		e := changed[i]
+		writes = append(writes, ownWrite{e, e.file, e.base, e.contentRead, e.readAfter, cmp.Or(e.file, &file{}).revision})
+	}
+	return writes
+}
+
+// A timer puts what one move changes in the order of files.
+type timer struct {
+	*rebase
+	own []ownWrite
+	// updated has the paths that have made a lookup, a listing or a search stale, and what is there now.
+	updated map[*entry]*pb.Entry
+}
+
+// timing runs moveFiles, and times what that changes.
 func (r *rebase) timing(moveFiles func() error) error {
-	if len(r.changed) == 0 || r.times.IsCheckout() {
+	if r.times.IsCheckout() || r.changedAt != nil && len(r.changed) == 0 { // one that stays in place has surveyed nothing
 		return moveFiles()
 	}
-	writes := r.ownWrites()
-	if err := r.markUpdated(); err != nil {
+	t := timer{r, r.ownWrites(), map[*entry]*pb.Entry{}}
+	if err := t.findUpdated(); err != nil {
 		return err
 	}
 	if err := moveFiles(); err != nil {
 		return err
 	}
-	// Where a write was dropped, the rival's file may be a source, and must then be newer than the later writes. Or it may
-	// be an output, and must be older than the sources that the rival changed, which were written before it if at all.
-	var kept, last, followed []ownWrite // the dropped ones are parted by whether a kept one came after them
-	for _, w := range slices.Backward(writes) {
-		switch {
-		case w.isKept():
-			kept = append(kept, w)
-		case w.isDropped() && len(kept) > 0:
-			followed = append(followed, w)
-		case w.isDropped():
-			last = append(last, w)
-		}
+	t.awaitSecond()
+	if len(t.updated) > 0 || slices.ContainsFunc(t.own, ownWrite.isDropped) {
+		t.orderFiles()
 	}
-	for _, w := range slices.Concat(last, followed) {
-		w.entry.updated = false
-	}
-	// The last are outputs, unless one may have fed a write that stays. Then only the rivals' order tells which is
-	// which: they wrote sources first.
-	if slices.ContainsFunc(last, func(w ownWrite) bool { return slices.ContainsFunc(kept, w.mayFeed) }) {
-		slices.SortStableFunc(last, func(x, y ownWrite) int { return byCommit(r.rivalsFile(y), r.rivalsFile(x)) })
-		followed = append(last, followed...)
-	}
-	for _, w := range followed {
-		w.entry.shownNs = r.nextTime()
-	}
-	for _, w := range writes {
-		if w.isMerged() {
-			r.stamp(w.entry.file)
-		}
-	}
-	r.arrive(r.seen, r.head, len(kept) == 0)
 	for _, e := range r.entries {
-		if r.changedAt[keys.Names(e.path)] != 0 {
+		if r.changedAt[keys.Names(e.path)] != 0 || t.updated[e].GetKind() == pb.Entry_DIRECTORY {
 			r.stampDir(e)
 		}
 	}
+	r.awaitClock()
 	return nil
 }
 
-// timeMisfits puts the stale files that some kept changes leave alone after those, which may have been built from them.
-func (b *Branch) timeMisfits(stale []string, changes map[string]*pb.Mutation) {
-	var files []*entry
-	for _, name := range stale {
-		if e := b.paths[name]; e != nil && !e.changed && e.wasFile() && changes[name] == nil && b.dropped[name] == nil {
-			files = append(files, e)
+// awaitSecond keeps a file from arriving with the size and the whole second of one that a program was shown there.
+func (t timer) awaitSecond() {
+	now, seconds := t.world.Now().UnixNano(), &t.times.seconds
+	mistaken := slices.ContainsFunc(t.own, func(w ownWrite) bool {
+		return w.isMerged() && seconds.Mistakes(w.entry.path, w.entry.file.size(), now) ||
+			w.isDropped() && t.files[w.entry.path] == nil && seconds.Mistakes(w.entry.path, int64(w.base.GetSize()), now)
+	})
+	for e, stored := range t.updated {
+		mistaken = mistaken || stored.Kind == pb.Entry_FILE && seconds.Mistakes(e.path, int64(stored.Size), now)
+	}
+	if mistaken {
+		t.options.WriteTimes.Await(now, seconds.Clears())
+	}
+}
+
+func (t timer) orderFiles() {
+	// An earlier move timed these sources, which nobody has read since. This one cannot tell whether they have changed.
+	unread := slices.DeleteFunc(slices.Clone(t.entries), func(e *entry) bool { return e.known() || e.shownNs == 0 })
+	slices.SortStableFunc(unread, func(x, y *entry) int { return cmp.Compare(x.shownNs, y.shownNs) })
+	for e, stored := range t.updated {
+		e.updated = stored.Kind != pb.Entry_MISSING && !stored.Age.GetBuilt()
+	}
+	whole := t.partOutputs()
+	if whole {
+		t.arrive(t.seen, t.head, true)
+		for _, e := range t.entries {
+			if e.isDir() {
+				t.notice(e.path)
+			}
 		}
+	} else if !slices.ContainsFunc(t.own, ownWrite.isBuilt) {
+		t.guessOutputs()
 	}
-	slices.SortStableFunc(files, func(x, y *entry) int { return byCommit(x.base, y.base) })
-	for _, e := range files {
-		e.shownNs = b.nextTime()
-	}
-}
-
-// rivalsFile returns what is now committed at a write's path, or nil if that has not changed.
-func (r *rebase) rivalsFile(w ownWrite) *pb.Entry {
-	if c := r.files[w.entry.path]; c != nil {
-		return c.after.stored
-	}
-	return nil
-}
-
-func byCommit(x, y *pb.Entry) int {
-	return cmp.Or(cmp.Compare(x.GetVersion(), y.GetVersion()), cmp.Compare(x.GetMtimeNs(), y.GetMtimeNs()))
-}
-
-// ownWrites returns them from first to last.
-func (b *Branch) ownWrites() (writes []ownWrite) {
-	for _, e := range b.entries {
+	retimed := false
+	for _, w := range t.own {
 		switch {
-		case !e.changed || gitignore.InGitDir(e.path):
-		case e.file != nil && e.file.ownTime:
-			writes = append(writes, ownWrite{e, e.file, b.placeOf(e.file), e.file.revision, e.readAfter, e.contentRead, e.base})
-		case e.file == nil && e.wasFile():
-			writes = append(writes, ownWrite{e, nil, e.removedNs, 0, e.readAfter, e.contentRead, e.base})
+		case w.isMerged(), whole && w.isKept() && t.written[w.entry.name()] && !w.isBuilt():
+			t.stamp(w.entry.file)
+			t.notice(w.entry.path)
+			retimed = true
+		case w.isDropped() && t.files[w.entry.path] == nil && !w.isBuilt(): // it is back at an older commit
+			w.entry.shownNs = t.nextTime()
 		}
 	}
-	slices.SortStableFunc(writes, func(x, y ownWrite) int { return cmp.Compare(x.ns, y.ns) })
-	return writes
+	if retimed || !whole {
+		t.arrive(t.seen, t.head, false)
+	}
+	for _, e := range unread {
+		e.shownNs = t.nextTime()
+	}
 }
 
-// markUpdated marks whatever has made a lookup, a listing or a search stale.
-func (r *rebase) markUpdated() error {
-	var paths []string
-	for _, e := range r.entries {
-		if c := r.files[e.path]; c != nil && (e.base.GetKind() != pb.Entry_DIRECTORY || c.after.stored.Kind != pb.Entry_DIRECTORY) {
-			e.updated = true
+// partOutputs keeps outputs from being timed as sources, and reports whether all the rivals' files must arrive.
+func (t timer) partOutputs() (whole bool) {
+	whole = !slices.ContainsFunc(t.own, ownWrite.isKept)
+	for _, stored := range t.updated {
+		// A directory may hold outputs, and one may come to a missing path that is not read again at once.
+		mayGetOne := stored.Kind == pb.Entry_MISSING && (!t.refreshing || t.deferred)
+		whole = whole || stored.Age.GetBuilt() || stored.Kind == pb.Entry_DIRECTORY || mayGetOne
+	}
+	current := filetime.After(t.seen)
+	for _, w := range t.own {
+		switch {
+		case w.isDropped() && w.isBuilt():
+			w.entry.updated, whole = w.entry.updated && t.updated[w.entry] == nil, true
+		case w.isDropped():
+			current = before(current, cmp.Or(t.updated[w.entry], w.base))
 		}
-		if !e.namesRead || r.changedAt[keys.Names(e.path)] == 0 {
+	}
+	for _, w := range t.own {
+		if w.isKept() && w.isBuilt() {
+			t.outdate(w.entry, current, current < filetime.After(t.seen))
+			whole = whole || t.written[w.entry.name()]
+		}
+	}
+	return whole
+}
+
+// before returns a place, or the one before a committed file if that is earlier.
+func before(place filetime.Place, stored *pb.Entry) filetime.Place {
+	if stored.GetKind() != pb.Entry_FILE {
+		return place
+	}
+	return min(place, filetime.StampOf(stored).Place-1)
+}
+
+// outdate has an output land no later than a place, since what it was built from has changed. It is shown there too
+// if that has gone back to an older content.
+func (b *Branch) outdate(output *entry, place filetime.Place, wentBack bool) {
+	f := output.file
+	// If it was not built before, it may be a source that a formatter has rewritten, whose last edit must stay new.
+	if edited := filetime.After(output.base.GetVersion()); output.wasFile() && !output.base.Age.GetBuilt() && edited > place {
+		place, wentBack = edited, false
+	}
+	if f.carried.Place == 0 || f.carried.Place > place {
+		f.carried = filetime.Stamp{Place: place, Ns: cmp.Or(f.carried.Ns, filetime.Stored(f.writtenNs))}
+	}
+	if wentBack {
+		b.takeAge(f, true, f.carried)
+		b.notice(output.path)
+	}
+}
+
+// findUpdated comes before the files are moved.
+func (t timer) findUpdated() error {
+	for path, c := range t.files {
+		if is := c.after.stored; is.Kind != pb.Entry_DIRECTORY || c.before.stored.GetKind() != pb.Entry_DIRECTORY {
+			t.updated[t.paths[path]] = is
+		}
+	}
+	paths, err := t.unlistedPaths()
+	if err != nil {
+		return t.fail(err)
+	}
+	for _, s := range t.searches {
+		paths = append(paths, s.Differing()...)
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !t.rules.CanSee(path) })
+	for batch := range slices.Chunk(paths, lookupBatch) {
+		found, err := t.after.Lookup(t.ctx, batch, false)
+		if err != nil {
+			return t.fail(err)
+		}
+		for i, path := range batch {
+			if err := t.checkRoom(); err != nil {
+				return err
+			}
+			t.updated[t.entryAt(path)] = found[i]
+		}
+	}
+	return nil
+}
+
+// unlistedPaths returns what the stale listings lack.
+func (t timer) unlistedPaths() (paths []string, err error) {
+	for _, e := range t.entries {
+		if !e.namesRead || t.changedAt[keys.Names(e.path)] == 0 {
 			continue
 		}
-		listing, err := r.after.List(r.ctx, e.path, false)
+		listing, err := t.after.List(t.ctx, e.path, false)
 		if err != nil {
-			return r.fail(err)
+			return nil, err
 		}
 		kinds := make(map[string]pb.Entry_Kind, len(e.listing))
 		for _, old := range e.listing {
@@ -183,17 +283,35 @@ func (r *rebase) markUpdated() error {
 			}
 		}
 	}
-	for _, s := range r.searches {
-		paths = append(paths, s.Differing()...)
+	return paths, nil
+}
+
+// timeMisfits puts the stale sources that some kept changes leave alone after those, which may have been built from them.
+// Where no build tool has marked any, a file whose change was left out may be an output, and stays old.
+func (b *Branch) timeMisfits(stale []string, changes map[string]*pb.Mutation) {
+	var outputs []*entry
+	for _, m := range changes {
+		if e := b.paths[m.Key]; m.Age.GetBuilt() && e != nil && e.changed && e.file != nil {
+			outputs = append(outputs, e)
+		}
 	}
-	for _, path := range paths {
-		if !r.rules.CanSee(path) {
+	var sources []*entry
+	current := filetime.After(b.version)
+	for _, name := range stale {
+		e := b.paths[pathOf(name)]
+		if e == nil || e.changed || !e.wasFile() || changes[name].GetAge().GetBuilt() {
 			continue
 		}
-		if err := r.checkRoom(); err != nil {
-			return err
+		if current = before(current, e.base); !e.isOutput() && (len(outputs) > 0 || changes[name] == nil && b.dropped[name] == nil) {
+			sources = append(sources, e)
 		}
-		r.entryAt(path).updated = true
 	}
-	return nil
+	slices.SortStableFunc(sources, func(x, y *entry) int { return filetime.StampOf(x.base).Compare(filetime.StampOf(y.base)) })
+	for _, e := range sources {
+		e.shownNs = b.nextTime()
+	}
+	slices.SortFunc(outputs, func(x, y *entry) int { return strings.Compare(x.path, y.path) })
+	for _, e := range outputs {
+		b.outdate(e, current, true)
+	}
 }

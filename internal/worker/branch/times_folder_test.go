@@ -29,7 +29,9 @@ type twins struct {
 	used map[string]bool
 	// landed has the folder's time for each committed file.
 	landed map[string]time.Time
-	story  []string
+	// touched has the contents whose files the branch has touched.
+	touched map[string]bool
+	story   []string
 }
 
 var twinDirs, twinNames = []string{"d", "e", "f"}, []string{"a", "b", "c"}
@@ -62,7 +64,7 @@ func (t *twins) tick(path string) {
 	must(t.T, t.folder.Chtimes(path, t.w.Now(), t.w.Now()))
 }
 
-// write gives every file one size, so that rewrites run ahead of the clock.
+// write gives every file one size, so that moves wait for a later second.
 func (t *twins) write(b *branch.Branch, path string) {
 	t.texts++
 	text := fmt.Appendf(nil, "%05d", t.texts)
@@ -93,7 +95,7 @@ func (t *twins) rename(from, to string) {
 	must(t.T, t.b.Rename(from, to))
 }
 
-// commit makes the files that it changes the newest. A mere touch does not land.
+// commit makes the files that it writes the newest. A touch lands only with a chmod, and a chmod alone moves nothing.
 func (t *twins) commit() {
 	before, modes := t.w.Files(), map[string]uint32{}
 	mode := func(path string) uint32 {
@@ -107,14 +109,14 @@ func (t *twins) commit() {
 		t.Fatal(lost)
 	}
 	for _, path := range t.files() {
-		if before[path] != t.w.Files()[path] || modes[path] != mode(path) {
+		if before[path] != t.w.Files()[path] || modes[path] != mode(path) && t.touched[before[path]] {
 			t.tick(path)
 			t.landed[path] = t.w.Now()
 		}
 		must(t.T, t.folder.Chtimes(path, t.landed[path], t.landed[path]))
 	}
 	t.w.Pass(20 * time.Millisecond)
-	t.b, t.used = t.w.Branch(t.options), map[string]bool{}
+	t.b, t.used, t.touched = t.w.Branch(t.options), map[string]bool{}, map[string]bool{}
 }
 
 // refresh brings in rivals' commits to paths that the agent has looked at.
@@ -152,7 +154,9 @@ func (t *twins) step() {
 		t.write(t.b, path)
 	case "touch":
 		t.tick(path)
-		must(t.T, mount.Touch(path))
+		text, err := t.folder.ReadFile(path)
+		t.touched[string(text)] = true
+		must(t.T, cmp.Or(err, mount.Touch(path)))
 	case "chmod":
 		must(t.T, t.folder.Chmod(path, 0o700))
 		must(t.T, mount.Chmod(path, 0o700|t.random.Uint32N(8)))
@@ -205,10 +209,11 @@ func TestABranchOrdersItsFilesAsALocalFolderDoes(t *testing.T) {
 			folder, err := os.OpenRoot(t.TempDir())
 			must(t, err)
 			defer folder.Close()
-			w, options := branchtest.New(t, map[string]string{"README": ""}), branch.Options{WriteTimes: &filetime.Issuer{}}
+			w := branchtest.New(t, map[string]string{"README": ""})
+			options := branch.Options{WriteTimes: &filetime.Issuer{Sleep: w.Pass}}
 			both := twins{
 				T: t, random: rand.New(rand.NewPCG(seed, 0)), w: w, options: options, b: w.Branch(options), folder: folder,
-				used: map[string]bool{}, landed: map[string]time.Time{},
+				used: map[string]bool{}, landed: map[string]time.Time{}, touched: map[string]bool{},
 			}
 			for range 80 {
 				both.step()

@@ -38,7 +38,7 @@ func (f FS) RetimeLinks(names, placed []string) (ns int64, moved bool) {
 			link.writtenNs = ns
 		}
 	}
-	return b.noteShown(ns), moved
+	return ns, moved
 }
 
 // wasStoredAt reports whether a committed file's own commit may have left another with this time at one of some paths.

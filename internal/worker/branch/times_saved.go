@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -56,8 +57,7 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 	now, began := b.world.Now().UnixNano(), scratch.Loaded(saved.OwnTimesNs)
 	replays := scratch.inPlace && began != 0 && began < now
 	if replays {
-		b.times.Issuer = nil
-		b.times.Resume(now, began, saved.Origin)
+		b.times.View = filetime.Resume(now, began, saved.Origin)
 		defer func() { b.times.replayedAt = 0 }()
 	}
 	all, ownFrom := b.savedTimes(saved)
@@ -69,7 +69,7 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 	}
 	if movesScratch {
 		scratch.loaded = map[int64]int64{}
-		b.nextTime() // so that no commit takes them ahead of the clock, where the kernel's times would not follow
+		b.times.NoteChange(now)
 		defer func() { scratch.loaded[saved.OwnTimesNs] = b.times.OwnTimes() }()
 	}
 	slices.SortStableFunc(all, func(x, y savedTime) int { return cmp.Compare(x.ns, y.ns) })
@@ -99,18 +99,15 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 		case t.entry != nil:
 			is = b.committedTime(t.entry)
 		case t.ns == was:
+		case !isOwn && !t.isDate && t.file.carried.Place != 0 && t.ns != b.times.Renamed(was):
+			is = b.times.Committed(t.file.carried)
 		case !isOwn && t.ns == b.times.Renamed(was):
 			is = b.times.Renamed(is)
 		case !isOwn && t.ns >= saved.OwnTimesNs && len(b.times.arrivals) > 0: // it is in the last arrival
 		case !isOwn, t.isDate && t.ns > b.world.Now().Add(farAhead).UnixNano():
 			is = t.ns
-		case t.isDate || !t.file.ownTime:
-			is = b.nextTime()
 		default:
-			date := t.file.mtimeNs
-			b.stamp(t.file)
-			is = b.placeOf(t.file)
-			t.file.mtimeNs = date
+			is = b.nextTime()
 		}
 		if movesScratch {
 			scratch.loaded[t.ns] = is
@@ -118,9 +115,10 @@ func (b *Branch) loadTimes(saved *pb.SavedBranch, scratch *ScratchTimes) {
 		if was = t.ns; t.isDate {
 			t.file.mtimeNs = is
 		} else if t.file != nil {
-			t.file.writtenNs = is
+			t.file.writtenNs, t.file.changedNs = is, now
 		}
 	}
+	b.awaitClock()
 }
 
 // savedTimes lists those of arrivals, directories and entries, and files, in that order. The branch's own begin at ownFrom.

@@ -77,6 +77,7 @@ func TestASnapshotsScratchFilesMoveToThePresentWithItsWrites(t *testing.T) {
 	saved := save(t, b)
 	w.Pass(time.Minute)
 	land(t, w, write("later", "1"))
+	w.Pass(time.Second)
 	stored := timeOf(t, w.Branch(branch.Options{}), "later")
 	resume := func(beside *branch.ScratchTimes) {
 		w.Pass(time.Minute)

@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -26,7 +27,11 @@ func Stored(snapshot Snapshot, path string, found *pb.Entry) Blob {
 	if found.Kind != pb.Entry_FILE {
 		return Blob{}
 	}
-	return Blob{file{mode: found.Mode, origin: origin{snapshot, path, found}}}
+	blob := Blob{file{mode: found.Mode, origin: origin{snapshot, path, found}, built: found.Age.GetBuilt()}}
+	if blob.built { // an output that is put back is no more current than it was
+		blob.carried = filetime.StampOf(found)
+	}
+	return blob
 }
 
 // Bytes returns a Blob with this content.
@@ -264,6 +269,7 @@ func (b *Branch) place(path string, blob *file) error {
 	}
 	if e = b.set(e, f, false); f != nil {
 		e.track()
+		b.takeAge(f, blob.built, blob.carried)
 	}
 	b.notice(path)
 	return nil

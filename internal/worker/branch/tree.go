@@ -13,6 +13,12 @@ import (
 func (b *Branch) set(found *entry, f *file, dir bool) *entry {
 	e := b.entryAt(found.path)
 	e.base = found.base
+	if f != nil && e.isEdited() {
+		f.built = false
+	}
+	if dir && !e.isDir() {
+		b.stampDir(e)
+	}
 	if old := e.file; old != nil && old.entry == e {
 		old.entry = nil
 		b.release(old)
@@ -21,15 +27,12 @@ func (b *Branch) set(found *entry, f *file, dir bool) *entry {
 	if f != nil {
 		if f.entry = e; f.writtenNs == 0 {
 			b.stamp(f)
+		} else {
+			f.changedNs = b.presentTime()
 		}
 		b.markChanged(f)
 	} else {
-		b.settleLastWrite()
-		e.vacated, e.removedNs = true, b.times.Latest()+1
-	}
-
-	if !dir {
-		b.beginWrites()
+		e.vacated = true
 	}
 	b.stampDir(b.entryAt(keys.Parent(e.path)))
 	b.linkAncestors(e)
@@ -46,6 +49,10 @@ func (b *Branch) linkAncestors(e *entry) {
 		parent.children[baseName(child.path)] = child
 		// Whatever other runs remove, a directory with something of this branch's in it exists.
 		if e.exists() && parent.path != "" {
+			if !parent.isDir() { // it may be new
+				b.stampDir(parent)
+				b.stampDir(b.entryAt(keys.Parent(parent.path)))
+			}
 			parent.changed, parent.dir = true, true
 		}
 		child = parent

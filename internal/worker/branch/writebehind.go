@@ -1,9 +1,6 @@
 package branch
 
-import (
-	"fmt"
-	"syscall"
-)
+import "fmt"
 
 // A Reserver is a Spill that can set room aside, so that no write of its first size bytes lacks it.
 type Reserver interface {
@@ -18,10 +15,7 @@ func (f FS) WriteBehind(path string, p []byte, offset int64, accept func()) erro
 		return err
 	}
 	b := f.Branch
-	return f.withFile("write", path, func(found *file) error {
-		if found.isLink() {
-			return syscall.EINVAL
-		}
+	return f.rewrite("write", path, func(found *file) error {
 		own := &found.own
 		disk, reserves := b.space.spill.(Reserver)
 		if !reserves || found.draft != nil || len(own.blocks) == 0 || offset != found.size() || len(p) == 0 {

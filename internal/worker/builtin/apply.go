@@ -112,7 +112,7 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, depended []string) error 
 	}
 	files = slices.DeleteFunc(files, func(m *pb.Mutation) bool { return slices.Contains(diverged.Names, m.Key) })
 	for group := range slices.Chunk(files, lookupGroup) {
-		if err := j.redoFiles(ctx, fork, group, &diverged); err != nil {
+		if err := j.redoFiles(ctx, fork, kept.Fork, group, &diverged); err != nil {
 			return err
 		}
 	}
@@ -258,7 +258,7 @@ func (j *Job) redoMarker(m *pb.Mutation) error {
 	return j.Branch.SetMarker(m.Key, "")
 }
 
-func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, group []*pb.Mutation, diverged *Diverged) error {
+func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, forkedAt uint64, group []*pb.Mutation, diverged *Diverged) error {
 	paths := make([]string, len(group))
 	for i, m := range group {
 		paths[i] = m.Key
@@ -272,7 +272,7 @@ func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, group []*pb.M
 		if before := branch.Stored(fork, m.Key, found[i]); m.Op == pb.Mutation_EDIT_FILE {
 			err = j.Branch.TransplantEdit(m.Key, before, m.Edit)
 		} else {
-			err = j.Branch.Transplant(m.Key, before, branch.Bytes(m.Mode, m.Body.GetInline()))
+			err = j.Branch.Transplant(m.Key, before, branch.Bytes(m.Mode, m.Body.GetInline()).KeptAs(m, forkedAt))
 		}
 		if err := diverged.note(m.Key, err); err != nil {
 			return err

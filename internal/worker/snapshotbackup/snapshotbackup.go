@@ -20,6 +20,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
@@ -148,6 +149,11 @@ func forgetVersions(saved *pb.SavedRun) {
 	saved.Branch.StaleSince = 0
 	for _, dropped := range saved.Branch.DroppedWrites {
 		dropped.Fork = 0
+	}
+	for _, e := range saved.Branch.Entries {
+		if age := e.File.GetAge(); filetime.Carried(age, 0).Place != 0 { // the restore has put all commits in one
+			age.ContentVersion, age.Between = 0, age.Built
+		}
 	}
 	reports := slices.Concat(saved.Stale, saved.Undelivered, saved.Branch.Unreported)
 	for _, debt := range saved.Branch.Debts {

@@ -15,19 +15,15 @@ type Arrival struct {
 	view View
 }
 
-// Arrive sets times aside for the commits after seen.
+// Arrive sets times aside for the commits after seen. They may end up to a millisecond after the latest time or now.
 func (v *View) Arrive(now int64, seen, head uint64) *Arrival {
-	if v.firstWrite == 0 {
-		v.Write(now, head)
-	}
-	first := max(v.latest+Step, now+v.lead-arrivalRoom)
+	v.NoteChange(now - arrivalRoom)
+	first := max(v.latest+Step, now-arrivalRoom)
 	v.latest = first + arrivalRoom
-	a := &Arrival{seen, head, first, v.latest, View{firstWrite: v.latest, writtenAt: head}}
-	a.view.spans.Set(seen, span{first: first, last: first})
+	a := &Arrival{seen, head, first, v.latest, Begin(v.latest, head)}
+	a.view.spans.Set(At(seen), span{first: first, last: first})
 	return a
 }
 
-// Committed is View.Committed, for a version after Seen.
-func (a *Arrival) Committed(version uint64, storedNs int64) int64 {
-	return a.view.Committed(version, storedNs)
-}
+// Committed is View.Committed, for a place after Seen.
+func (a *Arrival) Committed(stamp Stamp) int64 { return a.view.Committed(stamp) }

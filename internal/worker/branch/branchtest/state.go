@@ -54,6 +54,7 @@ func (s *state) apply(m *pb.Mutation, version uint64) error {
 			return os.ErrExist
 		}
 		s.put(m.Key, m.Mode, m.MtimeNs, m.Body.Inline, version)
+		s.files[m.Key].Age = m.Age
 	case pb.Mutation_EDIT_FILE:
 		content, err := edit.Apply(rope.New(old.Content), m.Edit)
 		s.put(m.Key, old.Mode, old.MtimeNs+1, content.Bytes(), version)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"syscall"
 	"time"
 
@@ -16,16 +17,20 @@ const (
 )
 
 func (m *Mount) entry(n *node, path string, info agent.Info) fuse.EntryOut {
-	entry := fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
+	entry := fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, path, info)}
 	if n.kind == agent.ModeFile && m.fs.IsGitObject(path) {
 		entry.EntryValid = 0
 	}
 	return entry
 }
 
-func (m *Mount) attributes(n *node, info agent.Info) fuse.Attr {
-	if n.kind == agent.ModeDir {
-		info.MtimeNs = m.nodes.showTime(n, info.MtimeNs)
+func (m *Mount) attributes(n *node, path string, info agent.Info) fuse.Attr {
+	changedNs := info.MtimeNs
+	if n.kind != agent.ModeDir {
+		changedNs = cmp.Or(m.fs.ChangeTime(path), changedNs) // a date that a program sets is no part of it
+	}
+	if changedNs = m.nodes.showTime(n, changedNs); n.kind == agent.ModeDir {
+		info.MtimeNs = changedNs
 		info.Mode ^= n.toggled.Load()
 	}
 	attributes := fuse.Attr{
@@ -33,8 +38,8 @@ func (m *Mount) attributes(n *node, info agent.Info) fuse.Attr {
 		Nlink: m.nodes.links(n), // on a directory, 1 tells find that subdirectories are not counted
 		Owner: m.device.owner(),
 	}
-	modified := time.Unix(0, info.MtimeNs)
-	attributes.SetTimes(&modified, &modified, &modified)
+	modified, changed := time.Unix(0, info.MtimeNs), time.Unix(0, changedNs)
+	attributes.SetTimes(&modified, &modified, &changed)
 	return attributes
 }
 
@@ -53,7 +58,7 @@ func (m *Mount) describe(r request, out *fuse.AttrOut) error {
 	if info.Mode&agent.ModeType != r.node.kind {
 		return syscall.ESTALE
 	}
-	*out = fuse.AttrOut{AttrValid: forever, Attr: m.attributes(r.node, info)}
+	*out = fuse.AttrOut{AttrValid: forever, Attr: m.attributes(r.node, r.path, info)}
 	if r.removed {
 		out.Nlink = 0
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	Owner uint32
 	// Program names a process, given its id in the sandbox.
 	Program func(pid uint32) string
+	// Builds reports whether a build tool has started it.
+	Builds func(pid uint32) bool
 	// Words returns its arguments. It may block on the mount.
 	Words func(pid uint32) []string
 	// PathArgument guesses the path in the system call that a thread waits in. It may block on the mount.

@@ -146,6 +146,7 @@ func (m *Mount) Rename(_ <-chan struct{}, in *fuse.RenameIn, fromName, toName st
 			return err
 		}
 		for _, file := range m.nodes.move(from.node, fromName, to.node, toName) {
+			m.nodes.touch(file)
 			m.retime(file, keys.Child(to.path, toName))
 			m.kernel.dropAttributes(file) // its time may have changed with its path
 		}
@@ -163,6 +164,7 @@ func (m *Mount) displace(r request, name string, change func(path string) error)
 	}
 	var handle keptFile
 	if n := m.nodes.referenced(r.node, name); n != nil && n.kind == agent.ModeFile {
+		m.nodes.touch(n) // it may have other names
 		if opened, err := r.fs.Open(path); err == nil {
 			handle = opened
 		} else if !errors.Is(err, syscall.ENOENT) {

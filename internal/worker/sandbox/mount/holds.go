@@ -111,7 +111,7 @@ func (m *Mount) leaveOld(dir *node, name string, n *node, path string) (left boo
 func (m *Mount) withAlias(n *node, info agent.Info, drop func()) error {
 	m.nodes.referenceAgain(n)
 	defer drop()
-	return m.device.listInTop([]alias{{aliasName, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, info)}}})
+	return m.device.listInTop([]alias{{aliasName, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, m.nodes.path(n), info)}}})
 }
 
 // refuseIfOld fails a change to a file that a move has replaced.

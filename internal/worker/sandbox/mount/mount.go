@@ -94,6 +94,9 @@ func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.
 		Program: func() string { return m.device.options.Program(pid) },
 		Words:   func() []string { return m.wordsOf(pid) },
 	}}
+	if pid != 0 {
+		r.fs.Builds = func() bool { return m.device.options.Builds(pid) }
+	}
 	if r = m.locate(r, header.NodeId); r.node == nil {
 		return fuse.Status(syscall.ESTALE)
 	}

@@ -209,7 +209,7 @@ func (t *tree) touch(dir *node) {
 	dir.changedNs = max(time.Now().UnixNano(), dir.changedNs+1)
 }
 
-// showTime returns a directory's time, given the branch's. That may be ahead of the clock, and the next change passes it.
+// showTime returns a node's change time, given the branch's. It never goes back.
 func (t *tree) showTime(dir *node, branchNs int64) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,0 +1,325 @@
+package branch_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// A makefile has a rule on each line: the target, and its prerequisites. The first is the goal. Targets that begin with
+// "i" are ignored, and the folder "src" stands for all of its files.
+type makefile [][]string
+
+var makefiles = []makefile{
+	{{"out", "a", "b"}},
+	{{"out", "io", "b"}, {"io", "a"}},
+	{{"out", "gen", "b"}, {"gen", "a"}},
+	{{"iout", "gen", "b"}, {"gen", "a"}},
+	{{"iout", "io", "b"}, {"io", "a"}},
+	{{"out", "gen", "other"}, {"gen", "a"}, {"other", "b"}},
+	{{"out", "src", "a"}},
+}
+
+func (m makefile) prerequisites(target string) []string {
+	if i := slices.IndexFunc(m, func(rule []string) bool { return rule[0] == target }); i >= 0 {
+		return m[i][1:]
+	}
+	return nil
+}
+
+// A story has an agent and its rivals edit and build one project. Whenever make ends, its outputs must be current.
+type story struct {
+	*testing.T
+	random  *rand.Rand
+	w       *branchtest.Workspace
+	options branch.Options
+	rules   makefile
+	serial  int
+	told    []string
+}
+
+func (s *story) check(err error) {
+	if s.Helper(); err != nil {
+		s.Fatalf("%v, with the rules %v, after:\n%s", err, s.rules, strings.Join(s.told, "\n"))
+	}
+}
+
+func (s *story) pick(from ...string) string { return from[s.random.IntN(len(from))] }
+
+func (s *story) pause() {
+	s.w.Pass(time.Duration(1+s.random.IntN(1<<s.random.IntN(21))) * time.Microsecond)
+}
+
+// A program uses a branch through its mount.
+type program struct {
+	*story
+	fs branch.FS
+	// inCheck is set where the files of one commit share a time. It then takes an equal time as a newer one.
+	inCheck bool
+}
+
+func (s *story) program(b *branch.Branch, builds bool) program {
+	return program{story: s, fs: branch.FS{Branch: b, Builds: func() bool { return builds }}}
+}
+
+// timeOf returns zero for a missing path.
+func (p program) timeOf(path string) int64 {
+	p.pause()
+	info, err := p.fs.Stat(path)
+	if branch.Errno(err) != syscall.ENOENT {
+		p.check(err)
+	}
+	if lead := info.MtimeNs - p.w.Now().UnixNano(); lead > 0 {
+		p.check(fmt.Errorf("%s is %d ns ahead of the clock", path, lead))
+	}
+	return info.MtimeNs
+}
+
+// sources returns the part of a file that says which sources it stands for.
+func (p program) sources(path string) (text string) {
+	if path == "src" {
+		entries, err := p.fs.List(path)
+		p.check(err)
+		return fmt.Sprint(entries)
+	}
+	text, _, _ = strings.Cut(p.read(path), "\n")
+	return text
+}
+
+func (p program) read(path string) string {
+	data := make([]byte, 1<<10)
+	n, err := p.fs.ReadAt(path, data, 0)
+	p.check(err)
+	return string(data[:n])
+}
+
+// write adds a line that no other write has, as a build's date is.
+func (p program) write(path, text string) {
+	if p.serial++; p.timeOf(path) == 0 {
+		_, err := p.fs.Create(path, 0o644)
+		p.check(err)
+	}
+	p.check(errors.Join(p.fs.Truncate(path, 0), p.fs.WriteAt(path, fmt.Appendf(nil, "%s\n%05d", text, p.serial), 0)))
+}
+
+// make returns what a target should hold.
+func (p program) make(target string, always bool) (want string) {
+	prerequisites := p.rules.prerequisites(target)
+	if prerequisites == nil {
+		return p.sources(target)
+	}
+	outdated := always || p.timeOf(target) == 0
+	for _, path := range prerequisites {
+		want += p.make(path, always)
+		lead := p.timeOf(path) - p.timeOf(target)
+		outdated = outdated || lead > 0 || lead == 0 && p.inCheck
+	}
+	if outdated {
+		p.write(target, want)
+	} else if got := p.sources(target); got != want {
+		p.check(fmt.Errorf("make kept %s, which has %q and should have %q", target, got, want))
+	}
+	return want
+}
+
+func (s *story) act(who string, b *branch.Branch) {
+	person, tool := s.program(b, false), s.program(b, true)
+	verb := s.pick("edit", "edit", "edit", "make", "make", "make", "make -B", "make only", "format", "note", "look", "chmod", "rename", "add or remove")
+	source, output := s.pick("a", "b"), s.rules[s.random.IntN(len(s.rules))][0]
+	s.told = append(s.told, fmt.Sprintf("%s: %s (%s, %s)", who, verb, source, output))
+	switch s.serial++; verb {
+	case "edit":
+		person.write(source, fmt.Sprintf("%s%04d", source, s.serial))
+	case "format":
+		if !strings.Contains(tool.read(source), "\nformatted") {
+			tool.write(source, tool.sources(source)+"\nformatted")
+		}
+	case "note":
+		person.write(s.pick("NEWS", "ilog"), "")
+	case "make", "make -B":
+		tool.make(s.rules[0][0], verb == "make -B")
+	case "make only":
+		tool.make(output, s.random.IntN(2) == 0)
+	case "look":
+		if path := s.pick(source, output); person.timeOf(path) != 0 {
+			person.sources(path)
+		}
+	case "chmod":
+		if path := s.pick(source, output); person.timeOf(path) != 0 {
+			s.check(person.fs.Chmod(path, 0o700|s.random.Uint32N(8)))
+		}
+	case "rename": // it goes aside, and perhaps comes back in a later commit
+		if has, aside := person.timeOf(output) != 0, person.timeOf(output+".old") != 0; has && !aside {
+			s.check(person.fs.Rename(output, output+".old"))
+		} else if aside && !has {
+			s.check(person.fs.Rename(output+".old", output))
+		}
+	default:
+		if path := "src/" + source; person.timeOf(path) == 0 {
+			person.write(path, "")
+		} else {
+			s.check(person.fs.Remove(path))
+		}
+	}
+}
+
+func (s *story) branch() *branch.Branch {
+	s.pause()
+	return s.w.Branch(s.options)
+}
+
+func (s *story) rival() {
+	b := s.branch()
+	for range 1 + s.random.IntN(3) {
+		s.act("a rival", b)
+	}
+	s.w.Commit(b)
+}
+
+// cross does something to the agent's branch, and returns the one that it goes on with.
+func (s *story) cross(b *branch.Branch) *branch.Branch {
+	verb := s.pick("refresh", "refresh", "repair", "move", "snapshot", "apply", "check", "commit")
+	s.told = append(s.told, verb)
+	guard := branch.Guard{Judge: s.w}
+	var err error
+	switch s.pause(); verb {
+	case "refresh":
+		_, err = b.RefreshAfterAbort(s.w, guard)
+	case "repair":
+		if _, err = b.Seal(); err == nil {
+			_, err = b.Repair(guard)
+		}
+	case "move":
+		saved := save(s.T, b)
+		b = s.branch()
+		err = b.Load(saved)
+	case "snapshot":
+		saved := save(s.T, b)
+		b = s.branch()
+		_, err = b.Resume(saved, nil, s.w)
+	case "apply":
+		return s.apply(b)
+	case "check":
+		return s.land(b, true)
+	default:
+		return s.land(b, false)
+	}
+	if errors.Is(err, branch.ErrCannotRepair) {
+		return s.branch()
+	}
+	s.check(err)
+	return b
+}
+
+// apply makes on a new branch those of another's changes that fit, as before the repair of an apply.
+func (s *story) apply(from *branch.Branch) *branch.Branch {
+	kept, _, err := from.Keep(func(int64) error { return nil })
+	s.check(err)
+	slices.SortStableFunc(kept.Mutations, func(x, y *pb.Mutation) int { return cmp.Compare(x.MtimeNs, y.MtimeNs) })
+	b, fork := s.branch(), s.w.At(kept.Fork)
+	var leftOut []string
+	for _, m := range kept.Mutations {
+		found, err := fork.Lookup(s.Context(), []string{m.Key}, true)
+		s.check(err)
+		err = b.Transplant(m.Key, branch.Stored(fork, m.Key, found[0]), branch.Bytes(m.Mode, m.Body.GetInline()).KeptAs(m, kept.Fork))
+		if errors.Is(err, branch.ErrDiverged) {
+			leftOut = append(leftOut, m.Key)
+		} else {
+			s.check(err)
+		}
+	}
+	b.TieRenames(kept)
+	_, err = b.OweMisfits(kept, leftOut, leftOut)
+	s.check(err)
+	return b
+}
+
+// land commits a branch if it can, with whatever a check has built.
+func (s *story) land(b *branch.Branch, checked bool) *branch.Branch {
+	if checked {
+		_, err := b.Seal()
+		s.check(err)
+		if b, err = forCheck(s.T, s.w, b); err != nil {
+			s.told = append(s.told, err.Error())
+			return s.branch()
+		}
+		tool := s.program(b, true)
+		tool.inCheck = true
+		tool.make(s.rules[0][0], false)
+	}
+	s.told = append(s.told, fmt.Sprint("conflicts: ", s.w.Commit(b)))
+	return s.branch()
+}
+
+func (s *story) play() {
+	b := s.branch()
+	for range 10 {
+		for range s.random.IntN(4) {
+			s.act("the agent", b)
+		}
+		for range s.random.IntN(3) {
+			s.rival()
+		}
+		b = s.cross(b)
+	}
+	s.program(b, true).make(s.rules[0][0], false)
+}
+
+func TestNoStaleOutputIsTakenForCurrent(t *testing.T) {
+	seeds := []uint64{1627, 3409, 3801, 7396, 12709, 15143, 34325} // each has shown a fault
+	for seed := range uint64(1500) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := branchtest.New(t, map[string]string{".gitignore": "i*\n", "a": "a", "b": "b", "src/stays": ""})
+			s := story{T: t, random: rand.New(rand.NewPCG(seed, 0)), w: w, rules: makefiles[seed%uint64(len(makefiles))]}
+			s.options = branch.Options{WriteTimes: &filetime.Issuer{Sleep: w.Pass}, Resumes: true}
+			s.play()
+		})
+	}
+}
+
+func TestAMoveGivesAFileOfTheSameSizeALaterSecond(t *testing.T) {
+	for name, ours := range map[string]doing{"read": look("stat", "n"), "written": all(write("n", "7\n"), look("stat", "n"))} {
+		w := workspace(t)
+		land(t, w, write("n", "6\n"))
+		w.Pass(10 * time.Millisecond)
+		b := w.Branch(branch.Options{WriteTimes: &filetime.Issuer{Sleep: w.Pass}})
+		must(t, ours(b))
+		refresh := func(text string) (agent.Info, time.Duration) {
+			land(t, w, write("n", text))
+			w.Pass(10 * time.Millisecond)
+			began := w.Now()
+			_, err := b.RefreshAfterAbort(w, branch.Guard{Judge: w})
+			must(t, err)
+			info, err := branch.FS{Branch: b}.Stat("n")
+			must(t, err)
+			return info, w.Now().Sub(began)
+		}
+		before := time.Unix(0, timeOf(t, b, "n"))
+		for _, text := range []string{"8\n", "9\n"} {
+			if _, waited := refresh("another size" + text); waited > 5*time.Millisecond {
+				t.Errorf("%s: a file of another size made a move wait for %v", name, waited)
+			}
+			info, _ := refresh(text)
+			after := time.Unix(0, info.MtimeNs)
+			if after.Unix() <= before.Unix() || after.After(w.Now()) {
+				t.Errorf("%s: the time went from %v to %v, and the clock shows %v", name, before, after, w.Now())
+			}
+			before = after
+		}
+	}
+}

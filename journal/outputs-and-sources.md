@@ -1,0 +1,62 @@
+# Outputs and sources
+
+## The problem
+
+Release 0.5 listed five ways in which `make` kept a stale output. Each fix had been a guess at which file was the output, and the last one mended 26 stories and broke 8.
+
+A model played 365,328 stories of an agent and a rival that edit and build, each with one move. Seven orders that do not know the outputs all left some committed output stale, git's among them.
+The one order that knows them left none. So outputs are marked.
+
+## The design
+
+An entry has an `Age`, which most files lack. It says that only descendants of a build tool wrote the file, and where its content belongs if that is before its commit: at a version, or between two.
+The mount reads a writer's ancestors from `/proc`, once a second for each process at most.
+
+After a move a branch shows, from oldest to newest: its outputs, the rivals' files, the committed folders, its edits, and the rivals' sources that made a read stale.
+Wherever an order cannot be kept, the output is made older. That is what turns a mistake into a rebuild.
+
+| option | why not |
+| --- | --- |
+| git's order: stash, pull, pop | Built. It fails when both sides edit and rebuild |
+| the marks in a stored time's low bits | Built. It passed the scripts, but a carried time had no version to be ordered by, and 5 of 150 seeds of the comparison with a local folder failed by nanoseconds |
+| give every doubtful output a time before all commits | On paper. Every refresh would cost a full rebuild, and a source that a formatter wrote under `make` would hide its edit for good |
+| a rewrite by `make` is an edit if the file had been read | Built, to tell formatters from compilers. The mount sends small files ahead of a read, so a `stat` counted, and an imported output never got its mark |
+| always time the edits again | On paper. Editors that compare times would complain after each refresh. It is done only if an output arrives or will land |
+| carry every renamed file's time through its commit | On paper. A source that moves into a folder which a wildcard covers would be missed, which git and 0.5 both get right |
+| drop the old guess | Built. With a build script, which marks nothing, 6 orders that 0.5's tests ask for were lost. It stays, for when nothing is marked |
+
+## What the stories found
+
+`TestNoStaleOutputIsTakenForCurrent` has its own `make`, and judges every run of it. Agents and rivals edit, format, build, chmod, rename and remove, between refreshes, repairs, moves, snapshots, applies, checks and commits.
+The first design stopped at the order after a move. These were missing, with the seed that showed each:
+
+| seed | what was stale | what it took |
+| --- | --- | --- |
+| on paper | an output that lands after a refresh, and was not built again | it is stored between the version that it was built at and the next |
+| on paper | an output beside an edit that the leader merges | the leader times that edit after the commit's outputs |
+| 293 | an applied output of a folder that lost a file | folders follow an output that is put in place |
+| 1,627 | an output that was renamed over another | it keeps its time |
+| 3,409 | an output of an edit that was dropped for a rival's chmod | it goes before the content that came back |
+| 313 | the same, for a write that is dropped with no move | that is timed as a move |
+| 3,801 | an applied output, when a rival committed just afterwards | it is as old as its fork even if nothing has changed yet |
+| 1,377 and 12,709 | a file that changed again between a repair and the first look at it | its mark as a changed source lasts |
+
+An applied output is therefore always built once more, and a check that is only `make -q` fails an apply that has both an edit and its output.
+
+## No time ahead of the clock
+
+0.5 gave a rewrite of the same size a later second, up to a minute ahead, for Python's bytecode. Folders, `/tmp` and dates that programs set all had to follow that lead, and each was a fault.
+It still [failed between runs](bugs/quick-rewrites-share-a-second.md). Now all commits are shown before the attempt's start, which also serves for times that 0.5 stored ahead.
+
+Within an attempt the later second is kept by waiting. A branch remembers the paths and sizes that it has shown in the latest second, and a move that would repeat one sleeps until the next.
+Runs that queue for one file were shown it when they began, so their waits overlap. Showing every commit in the second before the attempt would need no wait, but a file's time would then go back from one run to the next.
+
+## Beside release 0.5
+
+A store of 0.5 drops an age, and `verify` would find its rows different for good. So no commit has one until every node has registered as a later release. The hash chain leaves ages out, so that it is the same on both.
+
+## What is left
+
+- A source that only `make` rewrites is taken for an output. If a rival rebuilds meanwhile, its change is missed.
+- A check shows the files of one earlier commit with one time, so an output that its own commit left stale looks current there. A millisecond has no room for the order within every commit.
+- A read that a rule tolerates may have changed before the output lands.
