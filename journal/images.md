@@ -21,7 +21,7 @@ go-containerregistry's `mutate.Extract` flattens an image from the top layer dow
 So workers apply layers in order. `os.Root` refuses absolute links, which every distribution has, so paths go through `openat2` with `RESOLVE_IN_ROOT`.
 
 The first version called `syncfs` before it trusted an unpacked image. On a busy disk the end-to-end test then took 27 s, against 4 s without, and the call flushed every sandbox's temporary files too.
-Now nothing is synced, and an image is trusted only while its disk stays mounted as it was. [The boot alone was not enough](bugs/power-cut-empties-an-images-files.md).
+Now unpacking syncs nothing, and an image is trusted only if its disk is mounted as it was, or the last worker synced it as it stopped. [The boot alone was not enough](bugs/power-cut-empties-an-images-files.md).
 
 A writable overlay would let `apt-get` work in a run, but is one more file system for each sandbox to make and renew. Instead the few variables that point tools at folders in the root are left out.
 

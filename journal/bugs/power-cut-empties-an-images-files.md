@@ -4,6 +4,6 @@
 
 **Cause.** Nothing syncs an unpacked image, and it was trusted for the whole boot.
 
-**Fix.** It is trusted for one mount of the disk, [as the caches are](../what-runs-share.md#a-power-cut).
+**Fix.** It is trusted [as the caches are](../what-runs-share.md#a-power-cut). The first fix trusted it for one mount alone, but a container has new mounts after each restart.
 
 **Test.** `faults/images/power-cut-empties-an-images-files.sh`.

@@ -11,7 +11,8 @@ With a checksum, in `go.sum`, a checksum database or pip's index, that run fails
 | do so only for tenants with no hosts, or by the command's variables | a script can set `GOPROXY` itself, and a tenant with hosts can still use its own files |
 | check in Go's cache program | `go mod download` need not start it, and it cannot change `GOMODCACHE` |
 | link modules into a cache of the run's own, by the hashes in `go.sum` | `go mod verify` refuses a linked folder. Linking only the archives has every run unpack them all |
-| a stand-in for `go`, which gives unchecked commands a cache of their own | the best found. Any other `go` earlier on `PATH` evades it, and `which go` no longer leads to `GOROOT` |
+| a stand-in for `go`, which gives unchecked commands a cache of their own | any other `go` earlier on `PATH` evades it, and `which go` no longer leads to `GOROOT` |
+| the run's own cache by default, and a stand-in that shares it for checked commands | always right for Go, and the best found. It is cold for whoever evades the stand-in, or builds with no `go.sum` and no checksum database |
 
 These were judged by reading, and none was built. Pip names its files by a hash of the URL, so the worker cannot tell which have a checksum.
 

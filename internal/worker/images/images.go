@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/vouch"
 )
 
 // idleLimit is how long an image is kept after its last use, on a disk that has room.
@@ -33,9 +34,6 @@ type Unpacked struct {
 // Each has a folder DIGEST.RANDOM, which holds its root. The file envName is added once that is whole.
 type Cache struct {
 	dir string
-	// envName names this mount of the disk. Nothing is synced, so no image is trusted once the disk may have lost a write.
-	// It also numbers the rules of unpacking, so that what other rules made is unpacked again.
-	envName string
 	// hasRoom reports whether the disk can spare so many bytes.
 	hasRoom func(bytes int64) bool
 	ctx     context.Context
@@ -47,6 +45,12 @@ type Cache struct {
 }
 
 const rootName = "root"
+
+// envName numbers the rules of unpacking, so that what other rules made is unpacked again.
+const envName = "env3"
+
+// note is what vouches for the images, since unpacking syncs nothing.
+func (c *Cache) note() string { return c.dir + ".whole-for" }
 
 type entry struct {
 	// ready is closed once image and err are set.
@@ -67,12 +71,10 @@ func Open(dir string, hasRoom func(bytes int64) bool) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	mount, err := buildcache.MountIdentity(dir)
-	if err != nil {
+	c := &Cache{dir: dir, hasRoom: hasRoom, entries: map[string]*entry{}}
+	if err := vouch.TakeOver(c.note(), func() error { return buildcache.Empty(dir) }); err != nil {
 		return nil, err
 	}
-	c := &Cache{dir: dir, hasRoom: hasRoom, entries: map[string]*entry{}}
-	c.envName = "env2." + strings.TrimSpace(mount)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	left, err := os.ReadDir(dir)
 	for _, folder := range left {
@@ -85,7 +87,7 @@ func (c *Cache) adopt(name string) error {
 	folder := filepath.Join(c.dir, name)
 	digest, _, _ := strings.Cut(name, ".")
 	e := &entry{ready: make(chan struct{}), image: Unpacked{Root: filepath.Join(folder, rootName)}, lastUsed: time.Now()}
-	text, _ := os.ReadFile(filepath.Join(folder, c.envName)) // if it is missing, it is not valid
+	text, _ := os.ReadFile(filepath.Join(folder, envName)) // if it is missing, it is not valid
 	if json.Unmarshal(text, &e.image.Env) != nil || c.entries[digest] != nil {
 		return buildcache.Remove(folder)
 	}
@@ -94,10 +96,15 @@ func (c *Cache) adopt(name string) error {
 	return nil
 }
 
-// Close stops unpacking. No other call may be under way.
+// Close stops unpacking, and lets the images outlast the mount of their disk. No other call may be under way.
 func (c *Cache) Close() {
 	c.cancel()
 	c.working.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.entries) > 0 {
+		_ = vouch.Seal(c.note()) // without it, the next worker may unpack them again
+	}
 }
 
 // Use returns an image, which stays until release is called. Unpacking goes on for others if ctx ends.
@@ -168,7 +175,7 @@ func (c *Cache) newReservation() func(bytes int64) error {
 
 func (c *Cache) markWhole(folder string, env []string) error {
 	text, _ := json.Marshal(env) // it has only strings
-	return os.WriteFile(filepath.Join(folder, c.envName), text, 0o600)
+	return os.WriteFile(filepath.Join(folder, envName), text, 0o600)
 }
 
 // Evict deletes the images that no command uses, if they have no name, have long been idle, or the disk needs their room.
@@ -200,7 +207,7 @@ func (c *Cache) takeUnwanted(now time.Time, named func(digest string) bool, full
 
 // remove first sees to it that no crash leaves half of an image that looks whole.
 func (c *Cache) remove(folder string) error {
-	if err := os.RemoveAll(filepath.Join(folder, c.envName)); err != nil {
+	if err := os.RemoveAll(filepath.Join(folder, envName)); err != nil {
 		return err
 	}
 	return buildcache.Remove(folder)

@@ -226,7 +226,7 @@ func TestAnImageIsUnpackedOnceAndEvictedWhenUnused(t *testing.T) {
 
 	use()()
 	cache.working.Wait()
-	marks, _ := filepath.Glob(dir + "/*/" + cache.envName)
+	marks, _ := filepath.Glob(dir + "/*/" + envName)
 	os.Remove(marks[0]) // as if the worker had died before the image was whole
 	restart()
 	use()()

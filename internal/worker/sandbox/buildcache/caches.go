@@ -20,6 +20,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/vouch"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -78,7 +79,7 @@ func Open(dir string) (*Caches, error) {
 		return nil, err
 	}
 	c := &Caches{Dir: dir, tenants: map[string]*tenant{}}
-	if err := c.takeOver(); err != nil {
+	if err := vouch.TakeOver(c.note(), c.setAsideAll); err != nil {
 		return nil, err
 	}
 	left, err := os.ReadDir(filepath.Join(dir, temporary))
