@@ -193,3 +193,17 @@ func (w *checkedWriter) locally(dir, script string) {
 		w.red.t.Errorf("%s: %v: %s", script, err, output)
 	}
 }
+
+func TestAnImportThatCannotBeCheckedSaysWhy(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.put("taken", "theirs")
+	red := c.clientOf(&api.Tenant{Name: "red", RequiredCheck: []string{"true"}})
+	_, err := red.Import(t.Context(), nil, filesOf(client.File{Path: "large", Data: make([]byte, 128<<20+1)}))
+	contains(t, fmt.Sprint(err), "required check", "128 MiB")
+	files := filesOf(client.File{Path: "new"}, client.File{Path: "taken", ExpectSHA256: make([]byte, sha256.Size)})
+	stale := succeeds(red.Import(t.Context(), nil, files))(t).Receipt
+	if ended(t, stale, api.Aborted, api.ReasonConflict); len(stale.Conflicts) != 1 || stale.Conflicts[0].Path != "taken" {
+		t.Errorf("the conflicts are %v", stale.Conflicts)
+	}
+	c.prints("taken\n", "ls")
+}
