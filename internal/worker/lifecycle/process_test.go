@@ -18,8 +18,6 @@ type process struct {
 	moves *rand.Rand
 	// stopped says that its sandbox would be gone by now.
 	stopped bool
-	// heard is the last conflict, once the caller has heard of it.
-	heard *api.BranchConflict
 	// exits end the supervisors that moves have started, and return once their workers are done.
 	exits []func(code int, err error)
 }
@@ -78,9 +76,6 @@ func (p *process) move() {
 		close(exited)
 		<-done
 	})
-	if p.heard != nil { // as package openbranch does
-		p.Open.Heard(p.heard)
-	}
 }
 
 // commit may have the branch move while it waits for the leader, and then asks again.
@@ -99,10 +94,8 @@ func (p *process) commit(message string) *api.BranchConflict {
 
 func (p *process) hear(conflict *api.BranchConflict) {
 	if conflict != nil {
-		p.heard = nil
 		p.mayMove()
 		p.Open.Heard(conflict)
-		p.heard = conflict
 	}
 }
 

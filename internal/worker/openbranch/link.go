@@ -109,7 +109,7 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 		return false
 	}
 	l.open.SetSandbox(&l.sandbox)
-	b.link, b.began, b.hearing.due = l, true, b.conflict != nil && !b.untold
+	b.link, b.began, b.hearing.due = l, true, b.hearing.due && !b.untold
 	b.notify()
 	for b.await(l.ctx, b.hasOrder) && l.ctx.Err() == nil {
 		if b.hearing.due {

@@ -127,7 +127,7 @@ func (b *Branch) ungraced() (running []*process) {
 func (b *Branch) saveCalls() *pb.SavedCalls {
 	calls := &pb.SavedCalls{
 		Extensions: maps.Clone(b.extensions),
-		Conflict:   b.conflict, Unrepaired: b.unrepaired, Worked: b.worked, Untold: b.untold,
+		Conflict:   b.conflict, Unrepaired: b.unrepaired, Worked: b.worked, Untold: b.untold, PassedOn: !b.hearing.due,
 	}
 	for call, asked := range b.commits {
 		if asked.lost { // the caller of one that waits asks the next worker
@@ -161,6 +161,7 @@ func (b *Branch) arrive(move *pb.SavedMove) {
 	calls := move.Calls
 	b.conflict, b.unrepaired = calls.GetConflict(), calls.GetUnrepaired()
 	b.worked, b.untold = calls.GetWorked(), calls.GetUntold()
+	b.hearing.due = b.conflict != nil && !calls.GetPassedOn() // to do so twice would count later news as heard
 	maps.Copy(b.extensions, calls.GetExtensions())
 	for _, call := range calls.GetCommits() {
 		b.commits[call] = &commit{lost: true}
