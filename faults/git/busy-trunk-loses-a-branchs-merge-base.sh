@@ -5,7 +5,6 @@
 # CASE=conflict: a rival has edited a file that the agent never touched, which must be no conflict.
 # CASE=direct merges with /usr/bin/git. CASE=snapshot merges in a run from a snapshot.
 # Breaks: docs/git.md, "A stash stays behind. So does a branch that does not merge, or that another work tree has. Merge, pick or apply those".
-# Cause: internal/worker/history/gitrepo/older.go, graftOlder: only a command of `git` gets the former trunk as an ancestor, and no snapshot holds that.
 # CONTROL=1 lands 100 versions, and not 4,200.
 # Other cases: conflict direct snapshot
 . "$(dirname "$0")/../lib.sh"

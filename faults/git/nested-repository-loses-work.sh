@@ -31,6 +31,8 @@ lands 'git clone --sparse /tmp/lib dep; git clone -n /tmp/lib none' "$plain"
 jq -e '.ignored_paths == ["dep/", "none/"]' receipt || fail "the receipt does not name the clones: $(cat receipt)"
 lands 'git clone /tmp/lib build/dep; echo patched >>build/dep/l' "$plain"
 lands 'git worktree add w; git add -A; git commit -m All' "$plain"
+lands 'echo a >>.gitignore; git commit -am A; git worktree add w; sed -i s/^a$/b/ .gitignore; git commit -a --amend -m B' "$plain"
+lands 'git worktree add w; mkdir -p ~/.config/git; echo local >~/.config/git/ignore; touch w/local; git -C w check-ignore local' "$plain"
 lands 'git init app; echo new >app/main; git -C app add .; git -C app commit -m First' "$plain app/"
 lands 'git clone /tmp/lib vendored; rm -rf vendored/.git' "$plain app/ vendored/"
 try 'git worktree add w; echo mine >w/new; exit 3'

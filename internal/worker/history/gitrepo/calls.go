@@ -95,7 +95,7 @@ func (c *call) open() error {
 	} else if err := c.dependOnListed(c.listings(""), identified); err != nil { // the repository may be behind the branch
 		return err
 	}
-	c.reply.HasOlder = len(c.older) > 0 || len(c.current.Load().trunk.former) > 0
+	c.reply.HasOlder = len(c.older) > 0 || len(c.former.all) > 0
 	if c.Asked {
 		c.logged = 0
 	} else if (c.FollowsFiles || c.ShowsTrees) && !c.Nested {
@@ -339,6 +339,11 @@ func (c *call) widen(s *state, named []gitformat.ID) error {
 	}
 	for i := 0; c.ChecksOut && i < len(named); i++ {
 		if err := w.addCheckout(named[i], c.Parents && i < len(c.Objects)); err != nil {
+			return err
+		}
+	}
+	if head := c.head(); c.ChecksOut && c.isLocal(head) {
+		if err := w.orEverything(w.addRehashed("", c.treeOf(head), s.trunk.tip().root.id)); err != nil {
 			return err
 		}
 	}

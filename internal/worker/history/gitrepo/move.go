@@ -129,12 +129,6 @@ func (r *Repository) move(current *state, version uint64) error {
 	if err != nil {
 		return err
 	}
-	if len(r.older) > 0 {
-		if from.imported.ID != "" && from.imported.ID != to.imported.ID { // they rest on a history that is gone
-			r.older, r.olderByPaths = nil, nil
-		}
-		r.graftAll(to, written)
-	}
 	b := &rebase{
 		ages: r.newAges(current), from: from, to: to, written: written,
 		moved: map[gitformat.ID]gitformat.ID{from.tip().id: to.tip().id}, intakes: map[gitformat.ID]gitformat.ID{},
@@ -153,9 +147,13 @@ func (r *Repository) move(current *state, version uint64) error {
 		return err
 	}
 	r.visited = visited
+	if from.imported.ID != "" && from.imported.ID != to.imported.ID { // they rest on a history that is gone
+		r.older, r.olderByPaths = nil, nil
+	}
+	r.former.follow(from, to)
 	r.current.Store(next)
 	r.Branch.MoveOrigin(version)
-	return errors.Join(r.noteOtherWorkTrees(), r.Branch.Invalidate([]string{packDir}))
+	return errors.Join(r.regraft(to), r.noteOtherWorkTrees(), r.Branch.Invalidate([]string{packDir}))
 }
 
 func (b *rebase) moveAll(c cone) error {

@@ -24,29 +24,35 @@ const olderCommits, olderPaths = 100, 64
 const graftsPath = ".git/info/grafts"
 
 // graftOlder replies with the command's file of grafts. One that lists commits gets only those of its own files, unless
-// it starts from an older one. One that starts from a former commit gets that as a parent of the trunk's oldest.
+// it starts from an older one. Only one that starts from a former commit gets the former trunks.
 func (c *call) graftOlder(t *trunk) error {
 	own, err := c.olderOfPaths(t)
-	if len(c.older) == 0 && len(t.former) == 0 || err != nil {
+	if len(c.older) == 0 && len(c.former.all) == 0 || err != nil {
 		return err
 	}
 	if len(own) > 0 {
 		c.graftAll(t, c.written)
 	}
-	starts, err := c.startingPoints()
+	named := c.namedObjects()
+	for _, text := range c.Related {
+		id, _ := gitformat.ParseID(text)
+		named = append(named, id)
+	}
+	starts, err := c.startingPoints(named)
 	if err != nil {
 		return err
 	}
-	former := slices.DeleteFunc(slices.Clone(starts), func(id gitformat.ID) bool { return !t.former[id] })
+	isStart := func(other *trunk) bool { return other.hasAny(starts) }
 	var content []byte
 	switch {
-	case len(former) > 0:
-		content = grafts(c.older, t.commits[0], slices.Concat(t.roots, former))
-	case len(c.older) == 0:
-		return nil
-	case !c.FollowsFiles && !c.ShowsTrees || slices.ContainsFunc(starts, c.isOlderCommit):
-		c.reply.Grafts = graftsPath
-		return nil
+	case slices.ContainsFunc(c.former.all, isStart):
+		content = grafts(withFormer(c.older, c.former.all), t.commits[0], t.roots)
+	case !c.FollowsFiles && !c.ShowsTrees || slices.ContainsFunc(c.older, isStart):
+		if len(c.former.anchored) == 0 {
+			c.reply.Grafts = graftsPath
+			return nil
+		}
+		content = grafts(c.older, t.commits[0], t.roots)
 	default:
 		content = grafts(own, t.commits[0], nil)
 	}
@@ -58,7 +64,7 @@ func (c *call) graftOlder(t *trunk) error {
 
 // graftAll adds graftsPath to the files that are to be written, if it is out of date.
 func (r *Repository) graftAll(t *trunk, written files) {
-	content := grafts(r.older, t.commits[0], t.roots)
+	content := grafts(withFormer(r.older, r.former.anchored), t.commits[0], t.roots)
 	if before, _ := r.read(graftsPath); !bytes.Equal(before, content) { // one that cannot be read is replaced
 		written[graftsPath] = content
 	}
@@ -69,11 +75,13 @@ func grafts(older []*trunk, top *commit, kept []gitformat.ID) (file []byte) {
 	for i := 1; i < len(older); i++ {
 		if older[i].base > 0 {
 			file = fmt.Appendln(file, older[i].commits[0].id, older[i-1].tip().id)
+		} else { // a former trunk that goes back to the start
+			kept = append(slices.Clip(kept), older[i-1].tip().id)
 		}
 	}
 	if len(older) > 0 {
 		kept = slices.Concat([]gitformat.ID{older[len(older)-1].tip().id}, kept)
-	} else if len(kept) == 0 {
+	} else {
 		return nil
 	}
 	file = fmt.Append(file, top.id)
@@ -83,27 +91,16 @@ func grafts(older []*trunk, top *commit, kept []gitformat.ID) (file []byte) {
 	return append(file, '\n')
 }
 
-// isOlderCommit leaves out an imported one, which is an ancestor anyway.
-func (r *Repository) isOlderCommit(id gitformat.ID) bool {
-	return slices.ContainsFunc(r.older, func(t *trunk) bool {
-		return slices.ContainsFunc(t.commits, func(c *commit) bool { return c.id == id && c.importedTree == (gitformat.ID{}) })
-	})
-}
-
-// startingPoints returns the commits that the run has not made, and that HEAD or a named commit is or is built on.
-func (c *call) startingPoints() (starts []gitformat.ID, err error) {
-	w, seen, next := walk{Repository: c.Repository}, map[gitformat.ID]bool{}, c.namedObjects()
-	for _, text := range c.Related {
-		id, _ := gitformat.ParseID(text)
-		next = append(next, id)
-	}
+// startingPoints returns the commits that the run has not made, and that some commits are or are built on.
+func (r *Repository) startingPoints(next []gitformat.ID) (starts []gitformat.ID, err error) {
+	w, seen := walk{Repository: r}, map[gitformat.ID]bool{}
 	for ; len(next) > 0 && err == nil; next = next[1:] {
 		id := next[0]
 		if seen[id] {
 			continue
 		}
-		if seen[id] = true; c.isLocal(id) {
-			commit, _ := c.readCommit(id) // a tree has no parents
+		if seen[id] = true; r.isLocal(id) {
+			commit, _ := r.readCommit(id) // a tree has no parents
 			next, err = append(next, commit.Parents...), w.step(1+len(commit.Parents))
 		} else {
 			starts = append(starts, id)

@@ -73,6 +73,7 @@ type Repository struct {
 	// each set of files.
 	older        []*trunk
 	olderByPaths map[gitformat.ID][]*trunk
+	former       formerTrunks
 	// visited has the commits that HEAD has been at since the last move, and those that the move made.
 	visited map[gitformat.ID]bool
 	// pastHead is the older commit that HEAD was last found at, or built on.

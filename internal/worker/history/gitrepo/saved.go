@@ -37,7 +37,7 @@ func (r *Repository) Save(save func(*pb.SavedRepository) error) error {
 	for id, version := range current.superseded {
 		saved.Superseded, saved.SupersededAt = append(saved.Superseded, id[:]), append(saved.SupersededAt, version)
 	}
-	for _, t := range r.older {
+	for _, t := range withFormer(r.older, r.former.anchored) {
 		saved.Older = append(saved.Older, t.save())
 	}
 	return save(saved)
@@ -89,8 +89,8 @@ func (r *Repository) Restore(saved *pb.SavedRepository) error {
 	if err := r.restoreUndone(saved); err != nil {
 		return err
 	}
-	if r.Branch.Origin() == t.head && !t.imported.removed {
-		return nil
+	if err := r.regraft(t); err != nil || r.Branch.Origin() == t.head && !t.imported.removed {
+		return err
 	}
 	return r.Follow()
 }
@@ -113,8 +113,17 @@ func (r *Repository) restoreTrunk(saved *pb.SavedRepository) (*trunk, error) {
 }
 
 func (r *Repository) restoreOlder(s *state, all []*pb.SavedRepository) error {
-	r.older, r.olderByPaths = nil, nil
+	r.older, r.olderByPaths, r.former = nil, nil, formerTrunks{}
+	if len(all) == 0 {
+		return nil
+	}
+	starts, unknown := r.referencedCommits()
+	isStart := func(c *pb.SavedRepository_Commit) bool { return slices.Contains(starts, gitformat.ID(c.Id)) }
 	for _, saved := range all {
+		isFormer := saved.Name == s.trunk.name
+		if isFormer && unknown == nil && !slices.ContainsFunc(saved.Commits, isStart) { // or a line of snapshots would grow for ever
+			continue
+		}
 		t := r.emptyTrunk(saved.Base, saved.Head, s.trunk.imported)
 		t.name, t.view, t.hasSubmodules = saved.Name, saved.View, s.trunk.hasSubmodules
 		if err := t.restoreCommits(saved.Commits); err != nil {
@@ -123,7 +132,11 @@ func (r *Repository) restoreOlder(s *state, all []*pb.SavedRepository) error {
 		if err := t.loadReplaced(s.cone); err != nil {
 			return err
 		}
-		r.older = append(r.older, t)
+		if isFormer {
+			r.former.all = append(r.former.all, t)
+		} else {
+			r.older = append(r.older, t)
+		}
 	}
 	return nil
 }

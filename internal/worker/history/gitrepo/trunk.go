@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,8 +52,6 @@ type trunk struct {
 	imports map[uint64]githistory.Import
 	// roots are the parents of the oldest commit: the revisions that were imported before it.
 	roots []gitformat.ID
-	// former has the commits of the trunks that it follows and that began at an older version. A branch may rest on one.
-	former map[gitformat.ID]bool
 	// commits are oldest first, and never empty.
 	commits []*commit
 	// changes has, for each directory, the positions of the commits that changed something under it. Those in bulk
@@ -142,8 +139,6 @@ func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error)
 	if earlier != nil {
 		if t.name = earlier.name; !slices.Equal(t.view, earlier.view) {
 			t.name = madeUpID("view", earlier.name, t.view).String()
-		} else if earlier.imported.ID == "" || earlier.imported.ID == t.imported.ID {
-			t.former = earlier.formerAt(base)
 		}
 	}
 	if err := t.findSubmodules(); err != nil {
@@ -168,21 +163,6 @@ func (r *Repository) newTrunk(base, head uint64, earlier *trunk) (*trunk, error)
 		err = t.addPending()
 	}
 	return t, err
-}
-
-// formerAt returns the former commits of the next trunk, given its base.
-func (t *trunk) formerAt(base uint64) map[gitformat.ID]bool {
-	if base <= t.base {
-		return t.former
-	}
-	former := map[gitformat.ID]bool{}
-	maps.Copy(former, t.former)
-	for _, c := range t.commits {
-		if c.importedTree == (gitformat.ID{}) { // an imported one is an ancestor anyway
-			former[c.id] = true
-		}
-	}
-	return former
 }
 
 // addSquashed adds one commit for the versions up to base.

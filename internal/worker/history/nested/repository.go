@@ -84,6 +84,7 @@ var (
 	fetchedHead   = lazy.Regexp(`(?m)^[0-9a-f]{40}`)
 	distantRemote = lazy.Regexp(`(?m)^\s*url = (\w+://[^/]|[\w.@-]+:[^:/])`)
 	firstPush     = lazy.Regexp(`(?m)^([0-9a-f]{40}) .*\tupdate by push$`)
+	loggedCommit  = lazy.Regexp(`(?m)^\S+ ([0-9a-f]{40}) .*\tcommit[ :]`)
 	committerTime = lazy.Regexp(`(?m)^committer .*> (\d+) `)
 )
 
@@ -124,6 +125,11 @@ func (r *repository) findFetched() {
 			r.addFetched(parseID(string(push[1])))
 		} else if strings.HasPrefix(name, "refs/remotes/") || strings.HasPrefix(name, "refs/tags/") {
 			r.addFetched(id)
+		}
+	}
+	if r.IsLinked() { // what was committed in the workspace is no edit of this tree's, even once it has been amended there
+		for _, line := range loggedCommit().FindAllSubmatch(r.file(r.CommonDir+"/logs/HEAD"), -1) {
+			r.fetched[parseID(string(line[1]))] = true
 		}
 	}
 }

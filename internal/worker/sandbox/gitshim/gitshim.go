@@ -96,15 +96,16 @@ func run(args []string) error {
 		return become(args...)
 	}
 	c.git, c.program, c.nested, c.traits = git, git, nested, traitsOf(c.name, c.args)
-	switch c.location = c.locate(); c.location {
-	case otherRepository:
+	if c.location = c.locate(); c.location == otherRepository {
 		return become(args...)
+	}
+	if err := c.shareGlobalIgnores(); err != nil {
+		return err
+	}
+	switch c.location {
 	case otherWorkTree:
 		c.traits = traits{history: c.history, onlyNamed: c.onlyNamed, revisions: true, ownIndex: true, refusal: c.refusal, asks: c.asks}
 	case workspace:
-		if err := c.shareGlobalIgnores(); err != nil {
-			return err
-		}
 		if code, answered := c.search(); answered {
 			os.Exit(code)
 		}
