@@ -25,6 +25,15 @@ It plays each seed twice, once with moves at random steps, and compares every an
 | that | 17 of 30,000 |
 | saving after each conflict on both sides, and reading no policy to load a draft | 0 of 40,000 |
 
-The last row is a limit. A debt holds closures that make its read again, so any save makes those reads at once, as a snapshot's or a failed move's does. If the name changes again before the refresh, that can cost one more conflict. It loses nothing. Ending it needs debts that are plain data.
+The last row is a limit. A debt holds closures that make its read again, so any save makes those reads at once, as a snapshot's or a failed move's does. If the name changes again before the refresh, that can cost one more conflict. It loses nothing. Ending it needs debts that are plain data. `TestKnownASaveInARepairCanCostAConflict` shows it, and without the saves on both sides 16 of 30,000 seeds differ.
+
+In the simulation, 300 seeds of one story had 1,519 moves between a caller's actions and closed 504 branches, and none failed. With the set-aside work taken out of each move, the second seed does.
+A run that reads one file and commits makes 106 allocations on the toy cluster, before and after.
+
+## What was left
+
+- **One list of reports, with a cursor for each program.** A refresh's items are numbered for the agent, and a repair's are not, and the two interleave. So each cursor would need a filter too. It was not built.
+- **One phase in place of six flags.** From reading, they are not states of one thing: an agent may have refreshed and then be repaired by a command, and a reply may go unread in any of them. It was not built.
+- **The branch's own fields** are covered by the generator, and not by reflection. [One bug](bugs/move-counts-an-old-read-as-heard.md) lay between those and package `openbranch`, which the generator does not run.
 
 A branch that moves back to a worker of 0.5 loses what that release lost.

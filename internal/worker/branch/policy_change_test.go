@@ -3,6 +3,7 @@ package branch_test
 import (
 	"testing"
 
+	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 )
@@ -46,4 +47,37 @@ func TestAnEditDoesNotMergeUnderAWithdrawnRule(t *testing.T) {
 	if conflicts := w.Commit(b); len(conflicts) == 0 {
 		t.Errorf("two runs set one key, and both landed: %q", w.Files()["settings"])
 	}
+}
+
+// A save makes the reads that the branch owes, as they first were. The repair might have read less.
+func TestKnownASaveInARepairCanCostAConflict(t *testing.T) {
+	conflictsOf := func(saves bool) []string {
+		w := branchtest.New(t, map[string]string{"table": "a\nb\nc\nd\ne\n"})
+		w.SetPolicy("[[merge]]\npath = 'table'\nrule = 'lines'\n")
+		setLine := func(b *branch.Branch, line int) *branch.Branch {
+			if err := b.SetLine("table", line, "set"); err != nil {
+				t.Fatal(err)
+			}
+			return b
+		}
+		b := w.Branch(branch.Options{})
+		_ = setLine(b, 2).SetLine("table", 99, "") // it fails, and so has read the whole file
+		w.Commit(setLine(w.Branch(branch.Options{}), 1))
+		w.Commit(b)
+		_, err := b.Repair(branch.Guard{Judge: w})
+		if saves && err == nil {
+			_, err = b.Save([]string{""}, func(int64) error { return nil })
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		setLine(b, 4)
+		w.Commit(setLine(w.Branch(branch.Options{}), 0))
+		return w.Commit(b)
+	}
+	if conflicts := conflictsOf(false); len(conflicts) > 0 {
+		t.Fatal(conflicts)
+	}
+	conflicts := conflictsOf(true)
+	known.Issue(t, len(conflicts) == 0, "after a save, it loses", conflicts)
 }
