@@ -41,7 +41,9 @@ The first design stopped at the order after a move. These were missing, with the
 | 3,801 | an applied output, when a rival committed just afterwards | it is as old as its fork even if nothing has changed yet |
 | 1,377 and 12,709 | a file that changed again between a repair and the first look at it | its mark as a changed source lasts |
 
-An applied output is therefore always built once more, and a check that is only `make -q` fails an apply that has both an edit and its output.
+With those it passes 40,000 seeds, of which 1,500 run with the tests. On a cluster with the real `make`, 0 of 300 simpler stories end stale, against 4 with 0.5.
+
+An applied output is therefore built again, by every run until that gives other bytes, since equal ones do not land. A check that is only `make -q` fails an apply that has both an edit and its output.
 
 ## No time ahead of the clock
 
@@ -49,7 +51,16 @@ An applied output is therefore always built once more, and a check that is only 
 It still [failed between runs](bugs/quick-rewrites-share-a-second.md). Now all commits are shown before the attempt's start, which also serves for times that 0.5 stored ahead.
 
 Within an attempt the later second is kept by waiting. A branch remembers the paths and sizes that it has shown in the latest second, and a move that would repeat one sleeps until the next.
-Runs that queue for one file were shown it when they began, so their waits overlap. Showing every commit in the second before the attempt would need no wait, but a file's time would then go back from one run to the next.
+
+That costs a busy file of one size which agents repair through the mount. On three cores of a busy machine, with 0.5 and this in turn:
+
+| | 0.5 | now |
+| --- | --- | --- |
+| 20 increments at once with `--repair` | 358, 304 and 254 ms | 1,656, 651 and 338 ms |
+| increments that four such loops land in 6 s | 159 and 198 | 28 and 36 |
+| starting a process that writes a file | 2.7, 1.9 and 1.8 ms | 2.3, 2.0 and 1.5 ms |
+
+Runs that start again, and typed reads, never wait. Showing every commit in the second before the attempt would need no wait, but a file's time would then go back from one run to the next.
 
 ## Beside release 0.5
 
