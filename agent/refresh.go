@@ -163,7 +163,10 @@ func (s Stale) whole() string {
 	return text + s.OwnDiff
 }
 
-// brief is one line, with the numbers of lines added and removed.
+// HolderNote begins each line of a Stale's Diff that tells of a program which still has the old file. No summary leaves one out.
+const HolderNote = "# a program that "
+
+// brief is one line, with the numbers of lines added and removed, and then any HolderNote.
 func (s Stale) brief() string {
 	text := "# " + QuoteName(s.Path)
 	if _, hunks, found := strings.Cut(s.Diff, "\n@@"); found {
@@ -172,7 +175,13 @@ func (s Stale) brief() string {
 	if s.Dropped {
 		text += " (your change to it was dropped)"
 	}
-	return text + "\n"
+	text += "\n"
+	for line := range strings.Lines(s.Diff) {
+		if strings.HasPrefix(line, HolderNote) {
+			text += line
+		}
+	}
+	return text
 }
 
 // QuoteName returns a name as one line of text. It is quoted as in Go only if it needs that, or starts with a quote.

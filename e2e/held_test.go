@@ -35,7 +35,8 @@ type heldStory struct {
 	Log, OwnEdit, Followed bool
 	Branch, Move, Rival    string
 	After, Ending          string
-	KeepsLocks             bool
+	// Warm makes the file large enough for a sandbox to keep its inode, and has earlier runs read it.
+	Warm bool
 }
 
 var rivalChanges = map[string]string{
@@ -62,6 +63,7 @@ func drawHeldStory(seed uint64) heldStory {
 		Rival: pick("rewrite rewrite shorten lengthen append append append chmod remove remove-folder make-folder elsewhere"),
 		After: pick("use use use use idle chmod"), Ending: pick("exit refresh"),
 	}
+	s.Warm = random.IntN(6) == 0
 	if s.Branch == "open" && s.Move != "refresh" {
 		s.Move = "commit"
 	}
@@ -73,9 +75,7 @@ func drawHeldStory(seed uint64) heldStory {
 	if s.After == "chmod" && (!hasDescriptor || s.holds("directory")) {
 		s.After = "use"
 	}
-	s.Followed = s.Followed && !s.holds("record-lock") // closing any descriptor would unlock it
 	s.OwnEdit = s.OwnEdit && !s.holds("exec")
-	s.KeepsLocks = s.Branch == "plain" && s.Move != "restart" && s.Twist != "unlinked"
 	s.Path = s.Folder + "/in/" + map[bool]string{true: "log", false: "data"}[s.Log]
 	return s
 }
@@ -89,16 +89,22 @@ type heldOutcome struct {
 	heard string
 	// rivals is the file as the rival left it, and landed as it is now.
 	rivals, landed result
-	// The agent's last pass says whether it read bytes that the path no longer had, and whether it wrote.
-	UsedOld, Wrote, Refused bool
+	// The agent's last pass says whether it read bytes that the path no longer had, whether it wrote, and whether
+	// another program could take its lock.
+	UsedOld, Wrote, Refused, SplitLock bool
 }
 
 func (s heldStory) play(c *cluster) (o heldOutcome) {
 	first := "{ echo 'first  '; yes -- ------- | head -1500; } >$f"
 	if s.Way == "exec" {
 		first = "cp /bin/cat $f"
+	} else if s.Warm {
+		first = strings.Replace(first, "1500", "150000", 1)
 	}
 	c.sh(fmt.Sprintf("f=%s; mkdir -p ${f%%/*}; printf first >%s/round; %s", s.Path, s.Folder, first))
+	for i := 0; s.Warm && i < 3; i++ {
+		c.sh("cksum " + s.Path)
+	}
 	agent := []string{"--", "python3", "-Ic", holderProgram, string(succeeds(json.Marshal(s))(c.t))}
 	id, flags := s.Folder, []string{"run", "--detach", "--id", s.Folder}
 	var open openBranch
@@ -171,6 +177,8 @@ func (s heldStory) judge(o heldOutcome) string {
 		return ""
 	case (o.UsedOld || o.Refused) && !told:
 		return "it committed on an old file untold"
+	case o.SplitLock && s.Move != "restart" && (s.Branch == "plain" || !strings.Contains(o.heard, "only the old file locked")):
+		return "two programs held one lock"
 	case o.Wrote && !told && s.After == "use" && !strings.Contains(o.landed.stdout, myRecord):
 		return "a write vanished untold"
 	case s.isHarmless() && (told || o.receipt.Attempts > 1):

@@ -28,13 +28,24 @@ Package `hold` says which uses each change allows. `branch/oldfile.go` has the s
 - **`O_APPEND` alone does not make a log.** A second holder that reads would get the rival's rewrite at its old offset, and so would a descriptor that both appends and reads. A mapping never stays, since `mprotect` can make it a writer.
 - **The scan can miss holders.** A descriptor that waits in a socket is in no process. The socket's `fdinfo` counts those, and then no file stays in place. Nor does a file with hard links, since its holder may have opened any of its names.
 - **The use is judged after the seal.** The prototype looked before it, and noted a read before the call had waited for the verdict. Either let a use through.
-- **Only the first read and the first write are told of.** Otherwise a server whose log was replaced would keep its branch from ever committing. But the kernel caches the old pages, so a loop that reads its descriptor, rewrites the path and submits would commit on its second round. A run that rewrote the path is therefore run again, and so is one that asks for a restart, which has no report.
+- **Only the first read and the first write are told of.** Otherwise a server whose log was replaced would keep its branch from ever committing. But the kernel caches the old pages, so a loop that reads its descriptor, rewrites the path and submits would commit on its second round. So if the branch has written the path, the pages are dropped and the next read is told of too. A run that can start again does so, as does one that asks for a restart, which has no report. Our first try looked only for a dropped write, and lost an increment when both runs wrote the same number.
 - **A watch stays on its inode.** The mount gives the old inode a name in the top folder and deletes that with `FUSE_NOTIFY_DELETE`. The watcher then gets `IN_DELETE_SELF` once nobody has the file open, as after a rename.
 - **The scan is skipped unless a replaced inode is in use.** The move drops each name, and the kernel then refuses a notification for an inode that it has let go. Waiting for its `FORGET` instead could deadlock, since the move has the branch's lock.
 
+## Cost
+
+With 40 processes that hold 20 files each, these are the medians of 21 refreshes, in three alternating runs on a busy machine.
+
+| the changed file | 0.5 | now |
+| --- | --- | --- |
+| is not held | 17.2 to 18.5 ms | 18.1 to 21.2 ms |
+| is held, so `/proc` is scanned | 23.9 to 28.1 ms | 53.4 to 58.0 ms |
+
+We guessed that `retain` could collect an old file's bytes, and that a move must pin them. It need not: a repair keeps the run's fork.
+
 ## What is left
 
-In an open branch or a run from a snapshot, a lock stays on the old inode, so a second program can lock the new one. A file that the agent itself has unlinked is its private copy, and reading that is no debt.
+In an open branch or a run from a snapshot, a lock stays on the old inode, so a second program can lock the new one. The report says so, even where its summary leaves the diff out, as the generator showed that it must. A restart splits a lock in any run, and has no report. A file that the agent itself has unlinked is its private copy, and reading that is no debt.
 
 ## The generator
 

@@ -8,8 +8,10 @@ import fcntl
 import json
 import mmap
 import os
+import re
 import select
 import socket
+import struct
 import subprocess
 import sys
 from collections.abc import Callable
@@ -18,7 +20,7 @@ FREE, MINE = b"-------\n", b"mine   \n"
 story = json.loads(sys.argv[1])
 way, twist, path = story["Way"], story["Twist"], story["Path"]
 folder = story["Folder"]
-did = {"UsedOld": False, "Wrote": False, "Refused": False}
+did = {"UsedOld": False, "Wrote": False, "Refused": False, "SplitLock": False}
 FLAGS = {
     "write": os.O_WRONLY, "update": os.O_RDWR, "map-shared": os.O_RDWR, "record-lock": os.O_RDWR,
     "append": os.O_WRONLY | os.O_APPEND, "append-read": os.O_RDWR | os.O_APPEND,
@@ -47,7 +49,8 @@ def call(verb: bytes) -> None:
         link.connect(os.environ["BRANCHYARD_SOCKET"])
         link.sendall(b"%d\n%s" % (len(verb), verb))
         reply = link.makefile("rb")
-        print(reply.read(sum(map(int, reply.readline().split()))).decode(errors="replace")[:500], file=sys.stderr)
+        report = reply.read(sum(map(int, reply.readline().split()))).decode(errors="replace")
+        print(*re.findall("# a program .*", report), sep="\n", file=sys.stderr)
 
 
 def move() -> None:
@@ -65,7 +68,8 @@ def move() -> None:
 
 def check_bytes(seen: bytes, before: bytes) -> None:
     now = content(path)
-    grew = story["Log"] and seen == now and (way == "append-read" or way == "read" and seen.startswith(before))
+    follows = way == "append-read" or way in ("read", "flock") and seen.startswith(before)
+    grew = story["Log"] and seen == now and follows
     if seen != before and not grew:
         fault(f"{len(before)} bytes became {len(seen)} others behind a descriptor")
     did["UsedOld"] = seen != now
@@ -84,20 +88,20 @@ def write(attempt: Callable[[], object]) -> None:
 def lock(fd: int) -> None:
     if way == "flock":
         fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    else:
-        fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    else:  # the descriptor's own, since a process would lose its lock by closing any other
+        fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
 
 
 def check_lock() -> None:
-    if content(path) is None or not story["KeepsLocks"]:
+    if content(path) is None:
         return
     if (child := os.fork()) == 0:
         try:
             lock(os.open(path, os.O_RDWR))
-            fault("two programs hold one lock")
+            os._exit(1)
         finally:
             os._exit(0)
-    os.waitpid(child, 0)
+    did["SplitLock"] = os.waitpid(child, 0)[1] != 0
 
 
 def hold_mapping(fd: int, before: bytes) -> Callable[[int], object]:
@@ -150,7 +154,7 @@ def use_descriptor(fd: int, before: bytes) -> None:
         write(lambda: os.fchmod(fd, 0o750))
         return
     if way not in ("write", "append"):
-        check_bytes(os.pread(fd, 1 << 20, 0), before)
+        check_bytes(os.pread(fd, 1 << 23, 0), before)
     if way in FLAGS:
         write(lambda: os.pwrite(fd, MINE, before.index(FREE)))
 
@@ -193,13 +197,13 @@ def play(fd: int, use: Callable[[int], object]) -> None:
             os._exit(0)
         os.close(fd)
     follower = os.open(path, os.O_RDONLY) if story["Followed"] and os.path.exists(path) else -1
-    followed = os.pread(follower, 1 << 20, 0) if follower >= 0 else b""
+    followed = os.pread(follower, 1 << 23, 0) if follower >= 0 else b""
     if way.endswith("lock"):
         lock(fd)
     move()
     if way.endswith("lock"):
         check_lock()
-    if follower >= 0 and story["After"] == "use" and not os.pread(follower, 1 << 20, 0).startswith(followed):
+    if follower >= 0 and story["After"] == "use" and not os.pread(follower, 1 << 23, 0).startswith(followed):
         fault("bytes changed behind a second reader")
     if follower >= 0:
         os.close(follower)  # as on a local disk, a watcher hears of a deletion once nobody has the file open

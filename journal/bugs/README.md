@@ -32,8 +32,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A slow run's source looked older than the output](make-misses-a-later-write.md) | branch | fixed |
 | [Different contents had one size and time](branches-share-size-and-time.md) | branch | fixed |
 | [A removed file's descriptor wrote to the next file](descriptor-leads-to-next-file.md) | branch | fixed |
-| [A refresh rewrote a running script](refresh-rewrites-a-running-script.md) | branch | fixed in part |
-| [An open writer overwrote a rival's bytes](open-writer-overwrites-a-rivals-bytes.md) | branch | fixed in part |
+| [A refresh rewrote a running script](refresh-rewrites-a-running-script.md) | branch | fixed |
+| [An open writer overwrote a rival's bytes](open-writer-overwrites-a-rivals-bytes.md) | branch | fixed |
+| [A repair paid a debt with a like name](repair-pays-with-a-like-name.md) | branch | fixed |
 | [HEAD kept what a refresh dropped](head-keeps-what-a-refresh-dropped.md) | git | fixed |
 | [A bisection never ends across refreshes (open)](bisect-never-ends-across-refreshes.md) | git | open |
 | [A dry run was run again for ever](dry-run-is-rerun-for-ever.md) | branch | fixed |

@@ -150,6 +150,7 @@ func (b *Branch) show(d *pb.Dropped) error {
 	if d.Shown = true; ours == nil {
 		return nil
 	}
+	b.old.leave(b, b.entryAt(d.Name), b.version)
 	b.entryAt(d.Name).replaced = true
 	if err := b.place(d.Name, ours); !errors.Is(err, ErrDiverged) && !errors.Is(err, syscall.EISDIR) {
 		return err

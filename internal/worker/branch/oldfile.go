@@ -24,6 +24,8 @@ type oldFiles struct {
 	left, offered map[string]*OldFile
 	// untold has the debts for their uses. Those outlast the other debts, until a program is told.
 	untold []*debt
+	// used has the files that those are about.
+	used []*OldFile
 	// kept counts those that programs hold.
 	kept atomic.Int64
 }
@@ -35,15 +37,19 @@ type OldFile struct {
 	// base is the committed file that it was, or was made from if it is changed.
 	base    *pb.Entry
 	changed bool
+	// seen is the last version at which the branch had it.
+	seen uint64
 	// cutOff says that its holders must lose it, though the path may have the same bytes yet.
 	cutOff bool
 	// Only the first read and the first write are told of. The kernel hides later reads, and a program that went on
 	// writing would keep the branch from ever committing.
 	wasRead, wasWritten bool
+	// watchedAgain says that its next read must reach the branch.
+	watchedAgain atomic.Bool
 }
 
 // leave keeps the file at an entry for the programs that may hold it, until the mirror has followed the move.
-func (o *oldFiles) leave(b *Branch, e *entry, snapshot Snapshot) {
+func (o *oldFiles) leave(b *Branch, e *entry, seen uint64) {
 	if b.mirror.Load() == nil || !e.isFile() || o.left[e.path] != nil {
 		return
 	}
@@ -52,13 +58,13 @@ func (o *oldFiles) leave(b *Branch, e *entry, snapshot Snapshot) {
 	}
 	f := e.file
 	if f == nil {
-		f = &file{mode: e.base.Mode, origin: origin{snapshot, e.path, e.base}}
+		f = &file{mode: e.base.Mode, origin: origin{b.world.At(seen), e.path, e.base}}
 	}
 	if !e.changed {
 		f.writtenNs = e.shownNs
 	}
 	f.handles++
-	o.left[e.path] = &OldFile{handle: Handle{b, f, e.path}, info: b.fileInfo(f), base: e.base, changed: e.changed}
+	o.left[e.path] = &OldFile{handle: Handle{b, f, e.path}, info: b.fileInfo(f), base: e.base, changed: e.changed, seen: seen}
 }
 
 // changeTo says what a path's holders would find there, if it went from one committed file to another.
@@ -157,12 +163,35 @@ func (o *OldFile) owe(once *bool, what string) {
 		at, b.old.untold = len(b.old.untold), append(b.old.untold, &debt{Stale: agent.Stale{Path: NameOfPath(path)}, ofOld: true})
 		b.oweUntold(b.old.untold[at])
 	}
+	b.since, b.old.used = min(b.since, o.seen), append(b.old.used, o)
 	d := b.old.untold[at]
 	if e := b.paths[path]; e != nil {
 		d.Version = e.base.GetVersion()
 	}
-	d.Diff += fmt.Sprintf("# a program that opened %s before it changed %s\n", agent.QuoteName(path), what)
+	d.Diff += fmt.Sprintf(agent.HolderNote+"opened %s before it changed %s\n", agent.QuoteName(path), what)
 }
+
+// rewritten reports whether the branch has written the path of a debt, if only with the bytes that were there.
+func (d *debt) rewritten(b *Branch) bool {
+	e := b.paths[pathOf(d.Path)]
+	return d.Dropped || e != nil && e.changed
+}
+
+// told notes that a program has heard of every use. One that made a path's new bytes from its old ones may well
+// do so again, so that file's next read is told of too.
+func (o *oldFiles) told(b *Branch) {
+	for _, old := range o.used {
+		path := NameOfPath(old.handle.path)
+		if slices.ContainsFunc(o.untold, func(d *debt) bool { return d.Path == path && d.rewritten(b) }) {
+			old.wasRead = false
+			old.watchedAgain.Store(true)
+		}
+	}
+	o.untold, o.used = nil, nil
+}
+
+// WatchedAgain reports, once, that the mirror must drop its copy of the file.
+func (o *OldFile) WatchedAgain() bool { return o.watchedAgain.Swap(false) }
 
 // oweAgain follows each change that may have forgotten the branch's debts.
 func (o *oldFiles) oweAgain(all *debts) {

@@ -42,6 +42,8 @@ type debt struct {
 	silent bool
 	// ofOld says that a program has used the file that a move took from the path.
 	ofOld bool
+	// note is yet to be added to the diff.
+	note string
 	// reported is what a repair found at the path.
 	reported *pb.Entry
 	// Each reread records a read at the branch's version, and returns a diff from what the agent saw.
@@ -189,7 +191,8 @@ func (b *Branch) Told() {
 			}
 		}
 		err := b.dropShown()
-		b.untold, b.asMade, b.old.untold = false, false, nil
+		b.untold, b.asMade = false, false
+		b.old.told(b)
 		b.obeyNewIgnores()
 		return b.stored(err)
 	})

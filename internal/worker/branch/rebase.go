@@ -245,7 +245,7 @@ func (r *rebase) moveEntry(e *entry) error {
 	if err := r.makeWay(e, c.at); err != nil {
 		return err
 	}
-	r.old.leave(r.Branch, e, r.before)
+	r.old.leave(r.Branch, e, r.seen)
 	mayMerge, old := r.mayMerge(e, c), *e
 	r.forget(e)
 	defer r.unlink(&old)
@@ -411,7 +411,7 @@ func (r *rebase) dropDependents() error {
 		if err := r.makeWay(e, changedAt); err != nil {
 			return err
 		}
-		r.old.leave(r.Branch, e, r.before)
+		r.old.leave(r.Branch, e, r.seen)
 		old := *e
 		r.forget(e)
 		r.noteRenames(&old, changedAt)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/hold"
 )
 
@@ -24,6 +25,8 @@ type unfinished struct {
 	stops string
 	// beside has the other files that the holders are updating, if it cannot.
 	beside []dependent
+	// locked has the files whose locks would stay behind.
+	locked []dependent
 	// rewrote says that a write has been dropped because it may rest on its file's old bytes.
 	rewrote bool
 }
@@ -59,7 +62,7 @@ func (r *rebase) findUnfinished() (u unfinished) {
 	// An open branch cannot start again, and a run from a snapshot would come to the same change.
 	canRunAgain := !r.options.Open && !r.options.Resumes && !r.beganStale
 	for _, d := range r.old.untold {
-		if u.rewrote = u.rewrote || d.Dropped; d.Dropped && canRunAgain { // it would do so again, unseen
+		if u.rewrote = u.rewrote || d.Dropped; canRunAgain && d.rewritten(r.Branch) { // it would do so for ever
 			return unfinished{stops: d.Path}
 		}
 	}
@@ -84,6 +87,9 @@ func (r *rebase) findUnfinished() (u unfinished) {
 		if canRunAgain && (use.CutOff(change) || running) {
 			return unfinished{stops: path}
 		}
+		if use.CutOff(change) && use&hold.Locks != 0 {
+			u.locked = append(u.locked, dependent{e, c.at})
+		}
 		for _, h := range holds[path] {
 			if use.CutOff(change) && h.Use.Updates() {
 				updaters[h.Process] = c.at
@@ -106,7 +112,7 @@ func (r *rebase) dropUnfinished(u unfinished) error {
 		return cannotRepair(fmt.Sprintf("another run changed %q while a program was using it", u.stops))
 	}
 	for _, d := range u.beside {
-		r.old.leave(r.Branch, d.entry, r.before)
+		r.old.leave(r.Branch, d.entry, r.seen)
 		if old := r.old.left[d.path]; old != nil {
 			old.cutOff = true
 			r.notice(d.path)
@@ -114,4 +120,12 @@ func (r *rebase) dropUnfinished(u unfinished) error {
 	}
 	r.dependents = append(r.dependents, u.beside...)
 	return nil
+}
+
+// tellOfLocks follows move. No later call would show that a lock has stopped keeping anyone out.
+func (r *rebase) tellOfLocks(u unfinished) {
+	for _, d := range u.locked {
+		r.owe(d.name(), d.changedAt).note = fmt.Sprintf(
+			agent.HolderNote+"locked %s before it changed has only the old file locked\n", agent.QuoteName(d.path))
+	}
 }

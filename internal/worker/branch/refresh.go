@@ -140,9 +140,10 @@ func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 	if err := r.move(); err != nil {
 		return nil, b.fail(err) // it is half way
 	}
+	r.tellOfLocks(held)
 	b.obeyNewIgnores()
 	stale, err := b.payDebts()
-	b.old.untold = nil
+	b.old.told(b)
 	return stale, b.stored(err)
 }
 
@@ -159,6 +160,7 @@ func (b *Branch) payDebts() (stale []agent.Stale, err error) {
 				d.Diff += diff
 			}
 		}
+		d.Diff, d.note = d.Diff+d.note, ""
 		if !d.silent || d.Diff != "" && b.rules.CanSee(pathOf(d.Path)) {
 			stale = append(stale, d.Stale)
 		}

@@ -38,7 +38,7 @@ func (b *Branch) restart(version uint64, guard Guard) {
 func (b *Branch) discard() {
 	b.sealed, b.lostWrite = nil, false
 	for _, e := range b.entries {
-		b.old.leave(b, e, b.snapshot)
+		b.old.leave(b, e, b.version)
 		b.unlink(e)
 		b.notice(e.path)
 	}
@@ -80,12 +80,17 @@ func (r *rebase) repair(guard Guard) error {
 	if r.policyChanged() {
 		return errNewPolicy
 	}
-	if err := r.dropUnfinished(r.findUnfinished()); err != nil {
+	held := r.findUnfinished()
+	if err := r.dropUnfinished(held); err != nil {
 		return err
 	}
 	r.debts = debts{untold: r.untold}
 	r.old.oweAgain(&r.debts)
-	return r.move()
+	if err := r.move(); err != nil {
+		return err
+	}
+	r.tellOfLocks(held)
+	return nil
 }
 
 // reopen lets the branch serve again, in a new attempt.
@@ -116,6 +121,7 @@ func (r *rebase) describe() (stale []agent.Stale, err error) {
 		if err != nil {
 			return nil, err
 		}
+		item.Diff += d.note
 		stale = append(stale, item)
 	}
 	return stale, nil

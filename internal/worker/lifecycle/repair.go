@@ -22,6 +22,7 @@ const (
 	namedWinners = 64
 	// maxUncountedReruns bounds how often an agent is run again with no conflict that counts as an abort.
 	maxUncountedReruns = 5
+	usedOldFile        = "a program used a file as it was before the branch moved"
 )
 
 // rerun gives a repair up. The attempt has been counted already, so the agent's rerun is that same attempt.
@@ -103,14 +104,19 @@ func (s *session) sealWork() error {
 // retryUnlessFree is retry, except where a program's use of an old file cannot count as an abort. A dry run has no
 // attempts, and the token's holder cannot lose.
 func (s *session) retryUnlessFree(conflict *branch.Conflict, repair bool) error {
-	if s.branch.UsedOld() == nil || !s.dry() && !s.attempt.Load().Token {
+	if s.branch.UsedOld() == nil {
+		return s.retry(conflict, repair)
+	} else if !s.dry() && !s.attempt.Load().Token {
+		if !repair {
+			s.notice("this attempt cannot land, because %s", usedOldFile)
+		}
 		return s.retry(conflict, repair)
 	}
 	s.setAside()
 	if s.effects = nil; repair {
 		return nil
 	}
-	return s.again()
+	return s.rerun(usedOldFile)
 }
 
 // undone says why the agent cannot have finished its work, or returns "". A dry run may keep what a snapshot owes.
@@ -296,7 +302,7 @@ func (k socket) SubmitOrRestart() (bool, error) {
 			return false, s.rerun("a fresh branch would have only the repair command's work")
 		}
 		if s.branch.UsedOld() != nil { // a restart has no report, so it would do the same again
-			return false, s.rerun("a program used a file as it was before the branch moved")
+			return false, s.rerun(usedOldFile)
 		}
 		s.repairs++
 		return true, s.restart()

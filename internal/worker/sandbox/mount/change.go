@@ -23,6 +23,7 @@ import (
 func (m *Mount) Change(paths []string, apply func() []string) error {
 	m.changing.Lock()
 	defer m.changing.Unlock()
+	defer m.rewatchOld()
 	queued := 0
 	for _, path := range paths {
 		if dir, name := m.nodes.placeOfFile(path); dir != nil {

@@ -100,11 +100,23 @@ func (m *Mount) leaveOld(dir *node, name string, n *node, path string) (left boo
 	}
 	m.nodes.remove(dir, name, old)
 	m.nodes.hasOld.Store(true)
+	m.old = append(m.old, n)
 	// A watch stays on its inode. Deleting a name of that sends IN_DELETE_SELF, as a rename over the file would.
 	if err := m.withAlias(n, old.Info(), func() { m.kernel.deleteEntry(top, aliasName, n) }); err != nil {
 		m.fs.Fail(fmt.Errorf("tell the kernel that %q was replaced: %w", path, err))
 	}
 	return true
+}
+
+// rewatchOld follows each change. It drops the pages of the old files whose next read the branch must hear of.
+func (m *Mount) rewatchOld() {
+	m.old = slices.DeleteFunc(m.old, func(n *node) bool {
+		old, isKept := m.nodes.handle(n).(*branch.OldFile)
+		if isKept && old.WatchedAgain() {
+			m.kernel.dropContent(n)
+		}
+		return !isKept
+	})
 }
 
 // withAlias tells the kernel a file's attributes by another name, which drop must take away.

@@ -46,7 +46,9 @@ type Mount struct {
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
 	// holders is set while a change has paused the sandbox.
-	holders  holders
+	holders holders
+	// old has the nodes that keep files which moves have replaced. Only a change uses it.
+	old      []*node
 	handover handover
 	// These count requests.
 	reads, mappedWrites atomic.Int64
