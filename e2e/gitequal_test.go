@@ -51,3 +51,14 @@ func TestRandomImportsTellAnEqualChangeFromItsCopy(t *testing.T) {
 	}
 	runGitCase(t, script)
 }
+
+// A restore makes one commit of all that came before it.
+func TestImportsTellAnEqualChangeFromItsCopyAfterARestore(t *testing.T) {
+	runGitCase(t, `rule NEWS append LOG append NOTES append; commit 'echo first | tee NEWS LOG NOTES'; by import r; by export --git r
+		r switch -c amended main; commit 'echo imported >> NOTES'; by import r; r commit --amend -m Amended
+		land 'echo same >> NEWS'; r switch -c apart main; commit 'echo same >> NEWS'
+		land 'echo before >> LOG'; by backup older; land 'echo 1 > a'; by export --git r --squash
+		by down; export BRANCHYARD_DIR=$SECOND; by up --sequencers 1 --stores 1 --gateways 1 --workers 1; by restore older
+		fails NEWS by import r --rev apart; by import r --rev amended; by import r --rev branchyard
+		is 'first same first before first imported 1' eval 'by cat NEWS; by cat LOG; by cat NOTES; by cat a'`)
+}
