@@ -780,7 +780,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A commit's message was taken for a path](message-is-taken-for-a-path.md) | git | fixed |
 | [A branch that moved without `.git` landed git's undo](large-move-forgets-an-undo.md) | git | fixed |
 | [An imported commit cannot be shown once `retain` collects its version (open)](imported-commit-dies-under-retain.md) | git | open |
-| [A busy trunk loses a branch's merge base (partly fixed)](busy-trunk-loses-a-branchs-merge-base.md) | git | partly fixed |
+| [A busy trunk loses a branch's merge base](busy-trunk-loses-a-branchs-merge-base.md) | git | fixed |
 | [Another git had no author](another-git-has-no-author.md) | git | fixed, except in an image |
 | [A visit to an old commit widened later reads](old-visit-widens-later-reads.md) | git | fixed |
 | [A large second copy was sent for ever](large-copy-is-sent-for-ever.md) | health | fixed |
