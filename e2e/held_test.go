@@ -75,6 +75,9 @@ func drawHeldStory(seed uint64) heldStory {
 	if s.After == "chmod" && (!hasDescriptor || s.holds("directory")) {
 		s.After = "use"
 	}
+	if s.holds("exec") && s.Rival == "rewrite" { // a program has no free record, so that would change nothing
+		s.Rival = "lengthen"
+	}
 	s.OwnEdit = s.OwnEdit && !s.holds("exec")
 	s.Path = s.Folder + "/in/" + map[bool]string{true: "log", false: "data"}[s.Log]
 	return s
