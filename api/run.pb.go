@@ -1052,7 +1052,11 @@ type LiveRun struct {
 	// See Receipt.
 	LostWorkers uint32 `protobuf:"varint,131,opt,name=lost_workers,json=lostWorkers,proto3" json:"lost_workers,omitempty"`
 	// See Receipt.
-	DryRun        *bool `protobuf:"varint,240,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
+	DryRun *bool `protobuf:"varint,240,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
+	// Its place among its tenant's runs that are being checked or wait to be, from 1. Zero for any other run.
+	Place uint32 `protobuf:"varint,270,opt,name=place,proto3" json:"place,omitempty"`
+	// The run that must land or drop out before this one's checks start.
+	WaitsFor      string `protobuf:"bytes,271,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1173,20 @@ func (x *LiveRun) GetDryRun() bool {
 		return *x.DryRun
 	}
 	return false
+}
+
+func (x *LiveRun) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *LiveRun) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
 }
 
 // Reservation describes a run that holds keys or waits for them.
@@ -1411,7 +1429,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x10\n" +
 	"\x03use\x18\x05 \x01(\tR\x03use\x12#\n" +
-	"\rchange_digest\x18\x06 \x01(\aR\fchangeDigest\"\x82\x03\n" +
+	"\rchange_digest\x18\x06 \x01(\aR\fchangeDigest\"\xb7\x03\n" +
 	"\aLiveRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1425,7 +1443,9 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12\"\n" +
 	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\x12\x1d\n" +
-	"\adry_run\x18\xf0\x01 \x01(\bH\x00R\x06dryRun\x88\x01\x01B\n" +
+	"\adry_run\x18\xf0\x01 \x01(\bH\x00R\x06dryRun\x88\x01\x01\x12\x15\n" +
+	"\x05place\x18\x8e\x02 \x01(\rR\x05place\x12\x1c\n" +
+	"\twaits_for\x18\x8f\x02 \x01(\tR\bwaitsForB\n" +
 	"\n" +
 	"\b_dry_run\"\xb2\x02\n" +
 	"\vReservation\x12\x10\n" +

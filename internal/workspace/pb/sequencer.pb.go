@@ -147,6 +147,64 @@ func (Response_Status) EnumDescriptor() ([]byte, []int) {
 	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{3, 0}
 }
 
+type Turn_Step int32
+
+const (
+	// It asks for a turn, and is answered at once.
+	Turn_ASKS Turn_Step = 0
+	// The same, and is answered once it has the turn.
+	Turn_WAITS  Turn_Step = 1
+	Turn_CHECKS Turn_Step = 2
+	// Its checks have passed, and it is about to commit.
+	Turn_PASSED Turn_Step = 3
+	Turn_LEAVES Turn_Step = 4
+)
+
+// Enum value maps for Turn_Step.
+var (
+	Turn_Step_name = map[int32]string{
+		0: "ASKS",
+		1: "WAITS",
+		2: "CHECKS",
+		3: "PASSED",
+		4: "LEAVES",
+	}
+	Turn_Step_value = map[string]int32{
+		"ASKS":   0,
+		"WAITS":  1,
+		"CHECKS": 2,
+		"PASSED": 3,
+		"LEAVES": 4,
+	}
+)
+
+func (x Turn_Step) Enum() *Turn_Step {
+	p := new(Turn_Step)
+	*p = x
+	return p
+}
+
+func (x Turn_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Turn_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_branchyard_cluster_sequencer_proto_enumTypes[1].Descriptor()
+}
+
+func (Turn_Step) Type() protoreflect.EnumType {
+	return &file_branchyard_cluster_sequencer_proto_enumTypes[1]
+}
+
+func (x Turn_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Turn_Step.Descriptor instead.
+func (Turn_Step) EnumDescriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11, 0}
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Who is charged. Empty for the cluster's own calls, which have their own lane.
@@ -680,6 +738,8 @@ type Response struct {
 	// These go with config: see package configdelta.
 	ConfigTag     uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
 	ConfigIsDelta bool   `protobuf:"varint,131,opt,name=config_is_delta,json=configIsDelta,proto3" json:"config_is_delta,omitempty"`
+	// Answers a Turn: the run's checks should wait.
+	NotYourTurn   bool `protobuf:"varint,270,opt,name=not_your_turn,json=notYourTurn,proto3" json:"not_your_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +973,13 @@ func (x *Response) GetConfigTag() uint64 {
 func (x *Response) GetConfigIsDelta() bool {
 	if x != nil {
 		return x.ConfigIsDelta
+	}
+	return false
+}
+
+func (x *Response) GetNotYourTurn() bool {
+	if x != nil {
+		return x.NotYourTurn
 	}
 	return false
 }
@@ -1593,7 +1660,9 @@ type Check struct {
 	// The attempt is waiting for a sandbox, which uses none of its time.
 	LacksSandbox bool `protobuf:"varint,60,opt,name=lacks_sandbox,json=lacksSandbox,proto3" json:"lacks_sandbox,omitempty"`
 	// The call checks nothing, and is answered with a start. A leader of release 0.3 gives none.
-	Amend         *Amend `protobuf:"bytes,130,opt,name=amend,proto3" json:"amend,omitempty"`
+	Amend *Amend `protobuf:"bytes,130,opt,name=amend,proto3" json:"amend,omitempty"`
+	// The call checks nothing, and speaks to the tenant's train. A leader of release 0.5 ignores it, so every turn comes at once.
+	Turn          *Turn `protobuf:"bytes,270,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1732,120 @@ func (x *Check) GetAmend() *Amend {
 	return nil
 }
 
+func (x *Check) GetTurn() *Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
+// Turn says where a run stands with its checks. Each says all that a new leader needs. See package train.
+type Turn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  Turn_Step              `protobuf:"varint,1,opt,name=step,proto3,enum=branchyard.cluster.Turn_Step" json:"step,omitempty"`
+	// Rises with each Turn that a worker sends for the run, so that a late copy changes nothing.
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// A digest of the checks' commands.
+	Kind uint64 `protobuf:"fixed64,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	// A digest of the directories that the run changes.
+	Area uint64 `protobuf:"fixed64,4,opt,name=area,proto3" json:"area,omitempty"`
+	// Keys in their short form, in rising order: some that the run changes, and those that it and its checks have read so far.
+	Changes []uint32 `protobuf:"fixed32,5,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	Reads   []uint32 `protobuf:"fixed32,6,rep,packed,name=reads,proto3" json:"reads,omitempty"`
+	// With CHECKS: they have read nothing new for a while.
+	Settled bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
+	// With ASKS and WAITS: its checks have run, and what they read has changed.
+	Lost          bool `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turn) Reset() {
+	*x = Turn{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turn) ProtoMessage() {}
+
+func (x *Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
+func (*Turn) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Turn) GetStep() Turn_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Turn_ASKS
+}
+
+func (x *Turn) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Turn) GetKind() uint64 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Turn) GetArea() uint64 {
+	if x != nil {
+		return x.Area
+	}
+	return 0
+}
+
+func (x *Turn) GetChanges() []uint32 {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Turn) GetReads() []uint32 {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Turn) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Turn) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 // Amend changes what the leader knows of a live run. No field ever falls, so a late copy changes nothing.
 type Amend struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1679,7 +1862,7 @@ type Amend struct {
 
 func (x *Amend) Reset() {
 	*x = Amend{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1874,7 @@ func (x *Amend) String() string {
 func (*Amend) ProtoMessage() {}
 
 func (x *Amend) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1887,7 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amend.ProtoReflect.Descriptor instead.
 func (*Amend) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Amend) GetTimeoutMs() uint32 {
@@ -1769,7 +1952,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1964,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1977,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetAttempt() *Attempt {
@@ -1854,7 +2037,7 @@ type MoveOffer struct {
 
 func (x *MoveOffer) Reset() {
 	*x = MoveOffer{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2049,7 @@ func (x *MoveOffer) String() string {
 func (*MoveOffer) ProtoMessage() {}
 
 func (x *MoveOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2062,7 @@ func (x *MoveOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOffer.ProtoReflect.Descriptor instead.
 func (*MoveOffer) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveOffer) GetWorker() string {
@@ -1919,7 +2102,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2114,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2127,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reserve) GetWanted() *Footprint {
@@ -1979,7 +2162,7 @@ type StageProof struct {
 
 func (x *StageProof) Reset() {
 	*x = StageProof{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2174,7 @@ func (x *StageProof) String() string {
 func (*StageProof) ProtoMessage() {}
 
 func (x *StageProof) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2187,7 @@ func (x *StageProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageProof.ProtoReflect.Descriptor instead.
 func (*StageProof) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageProof) GetShard() uint32 {
@@ -2044,7 +2227,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2239,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2252,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Submit) GetCommit() *Commit {
@@ -2140,7 +2323,7 @@ type CheckedUnder struct {
 
 func (x *CheckedUnder) Reset() {
 	*x = CheckedUnder{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2335,7 @@ func (x *CheckedUnder) String() string {
 func (*CheckedUnder) ProtoMessage() {}
 
 func (x *CheckedUnder) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2348,7 @@ func (x *CheckedUnder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckedUnder.ProtoReflect.Descriptor instead.
 func (*CheckedUnder) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckedUnder) GetPolicyVersion() uint64 {
@@ -2195,7 +2378,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2390,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2403,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Permit) GetReviewed() bool {
@@ -2269,7 +2452,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2464,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2477,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -2363,7 +2546,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2558,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2571,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -2447,7 +2630,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2642,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2655,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -2558,7 +2741,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2753,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2766,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -2768,7 +2951,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2963,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2976,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Demand) GetTenant() string {
@@ -2847,7 +3030,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3042,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3055,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -2958,7 +3141,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3153,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3166,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -3061,7 +3244,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3256,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3269,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetHead) GetPin() bool {
@@ -3117,7 +3300,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3312,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3325,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRun) GetRun() string {
@@ -3178,7 +3361,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3373,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3386,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -3231,7 +3414,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3426,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3439,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -3284,7 +3467,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3479,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3492,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Kill) GetRun() string {
@@ -3343,7 +3526,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3538,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3551,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -3435,7 +3618,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3630,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3643,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -3565,8 +3748,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xe6\n" +
-	"\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x8b\v\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -3601,7 +3783,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tworkloads\x18\xaa\x01 \x01(\v2\x1d.branchyard.cluster.WorkloadsR\tworkloads\x12\x1e\n" +
 	"\n" +
 	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12'\n" +
-	"\x0fconfig_is_delta\x18\x83\x01 \x01(\bR\rconfigIsDelta\"\xde\x01\n" +
+	"\x0fconfig_is_delta\x18\x83\x01 \x01(\bR\rconfigIsDelta\x12#\n" +
+	"\rnot_your_turn\x18\x8e\x02 \x01(\bR\vnotYourTurn\"\xde\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3685,13 +3868,32 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x12\n" +
 	"\x04late\x18\x05 \x03(\x06R\x04late\x12\x12\n" +
 	"\x04lost\x18\x06 \x03(\x06R\x04lost\x12\x1a\n" +
-	"\bstepwise\x18\x1e \x01(\bR\bstepwiseJ\x04\b\x03\x10\x04\"\xad\x01\n" +
+	"\bstepwise\x18\x1e \x01(\bR\bstepwiseJ\x04\b\x03\x10\x04\"\xdc\x01\n" +
 	"\x05Check\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12#\n" +
 	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x120\n" +
-	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\"\x81\x02\n" +
+	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\x12-\n" +
+	"\x04turn\x18\x8e\x02 \x01(\v2\x18.branchyard.cluster.TurnR\x04turn\"\x98\x02\n" +
+	"\x04Turn\x121\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x1d.branchyard.cluster.Turn.StepR\x04step\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\x06R\x04kind\x12\x12\n" +
+	"\x04area\x18\x04 \x01(\x06R\x04area\x12\x18\n" +
+	"\achanges\x18\x05 \x03(\aR\achanges\x12\x14\n" +
+	"\x05reads\x18\x06 \x03(\aR\x05reads\x12\x18\n" +
+	"\asettled\x18\a \x01(\bR\asettled\x12\x12\n" +
+	"\x04lost\x18\b \x01(\bR\x04lost\"?\n" +
+	"\x04Step\x12\b\n" +
+	"\x04ASKS\x10\x00\x12\t\n" +
+	"\x05WAITS\x10\x01\x12\n" +
+	"\n" +
+	"\x06CHECKS\x10\x02\x12\n" +
+	"\n" +
+	"\x06PASSED\x10\x03\x12\n" +
+	"\n" +
+	"\x06LEAVES\x10\x04\"\x81\x02\n" +
 	"\x05Amend\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x1a\n" +
@@ -3878,131 +4080,135 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_sequencer_proto_rawDescData
 }
 
-var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
-	(*Request)(nil),         // 1: branchyard.cluster.Request
-	(*Attempt)(nil),         // 2: branchyard.cluster.Attempt
-	(*Fence)(nil),           // 3: branchyard.cluster.Fence
-	(*Response)(nil),        // 4: branchyard.cluster.Response
-	(*Workloads)(nil),       // 5: branchyard.cluster.Workloads
-	(*Start)(nil),           // 6: branchyard.cluster.Start
-	(*Stale)(nil),           // 7: branchyard.cluster.Stale
-	(*Refusal)(nil),         // 8: branchyard.cluster.Refusal
-	(*Accept)(nil),          // 9: branchyard.cluster.Accept
-	(*Footprint)(nil),       // 10: branchyard.cluster.Footprint
-	(*Check)(nil),           // 11: branchyard.cluster.Check
-	(*Amend)(nil),           // 12: branchyard.cluster.Amend
-	(*Move)(nil),            // 13: branchyard.cluster.Move
-	(*MoveOffer)(nil),       // 14: branchyard.cluster.MoveOffer
-	(*Reserve)(nil),         // 15: branchyard.cluster.Reserve
-	(*StageProof)(nil),      // 16: branchyard.cluster.StageProof
-	(*Submit)(nil),          // 17: branchyard.cluster.Submit
-	(*CheckedUnder)(nil),    // 18: branchyard.cluster.CheckedUnder
-	(*Permit)(nil),          // 19: branchyard.cluster.Permit
-	(*Retry)(nil),           // 20: branchyard.cluster.Retry
-	(*Finish)(nil),          // 21: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 22: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 23: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 24: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 25: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 26: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 27: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 28: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 29: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 30: branchyard.cluster.Recall
-	(*Kill)(nil),            // 31: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 32: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 33: branchyard.cluster.Configure
-	nil,                     // 34: branchyard.cluster.Heartbeat.SilencesEntry
-	nil,                     // 35: branchyard.cluster.Configure.CommittedBytesEntry
-	(*GetChanges)(nil),      // 36: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 37: branchyard.v1.Receipt
-	(*Config)(nil),          // 38: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 39: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 40: branchyard.v1.Reservation
-	(*Changes)(nil),         // 41: branchyard.cluster.Changes
-	(*Entry)(nil),           // 42: branchyard.cluster.Entry
-	(*Commit)(nil),          // 43: branchyard.cluster.Commit
-	(*Body)(nil),            // 44: branchyard.cluster.Body
-	(*Searched)(nil),        // 45: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 46: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 47: branchyard.cluster.Mutation
-	(*Node)(nil),            // 48: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 49: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 50: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 51: branchyard.v1.Image
+	(Turn_Step)(0),          // 1: branchyard.cluster.Turn.Step
+	(*Request)(nil),         // 2: branchyard.cluster.Request
+	(*Attempt)(nil),         // 3: branchyard.cluster.Attempt
+	(*Fence)(nil),           // 4: branchyard.cluster.Fence
+	(*Response)(nil),        // 5: branchyard.cluster.Response
+	(*Workloads)(nil),       // 6: branchyard.cluster.Workloads
+	(*Start)(nil),           // 7: branchyard.cluster.Start
+	(*Stale)(nil),           // 8: branchyard.cluster.Stale
+	(*Refusal)(nil),         // 9: branchyard.cluster.Refusal
+	(*Accept)(nil),          // 10: branchyard.cluster.Accept
+	(*Footprint)(nil),       // 11: branchyard.cluster.Footprint
+	(*Check)(nil),           // 12: branchyard.cluster.Check
+	(*Turn)(nil),            // 13: branchyard.cluster.Turn
+	(*Amend)(nil),           // 14: branchyard.cluster.Amend
+	(*Move)(nil),            // 15: branchyard.cluster.Move
+	(*MoveOffer)(nil),       // 16: branchyard.cluster.MoveOffer
+	(*Reserve)(nil),         // 17: branchyard.cluster.Reserve
+	(*StageProof)(nil),      // 18: branchyard.cluster.StageProof
+	(*Submit)(nil),          // 19: branchyard.cluster.Submit
+	(*CheckedUnder)(nil),    // 20: branchyard.cluster.CheckedUnder
+	(*Permit)(nil),          // 21: branchyard.cluster.Permit
+	(*Retry)(nil),           // 22: branchyard.cluster.Retry
+	(*Finish)(nil),          // 23: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 24: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 25: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 26: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 27: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 28: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 29: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 30: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 31: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 32: branchyard.cluster.Recall
+	(*Kill)(nil),            // 33: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 34: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 35: branchyard.cluster.Configure
+	nil,                     // 36: branchyard.cluster.Heartbeat.SilencesEntry
+	nil,                     // 37: branchyard.cluster.Configure.CommittedBytesEntry
+	(*GetChanges)(nil),      // 38: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 39: branchyard.v1.Receipt
+	(*Config)(nil),          // 40: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 41: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 42: branchyard.v1.Reservation
+	(*Changes)(nil),         // 43: branchyard.cluster.Changes
+	(*Entry)(nil),           // 44: branchyard.cluster.Entry
+	(*Commit)(nil),          // 45: branchyard.cluster.Commit
+	(*Body)(nil),            // 46: branchyard.cluster.Body
+	(*Searched)(nil),        // 47: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 48: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 49: branchyard.cluster.Mutation
+	(*Node)(nil),            // 50: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 51: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 52: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 53: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
-	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
-	3,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
-	9,  // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
-	11, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
-	15, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
-	17, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	20, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	21, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	22, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	23, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	27, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	28, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	31, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	32, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	33, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	30, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	29, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	36, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	3,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
+	4,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
+	10, // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
+	12, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
+	17, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
+	19, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
+	22, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	23, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	24, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	25, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	29, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	30, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	33, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	34, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	35, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	32, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	31, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	38, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	6,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	7,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	37, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	8,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	38, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	39, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	40, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	23, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	26, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	41, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	5,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	42, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	37, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
-	13, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
-	3,  // 33: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
-	12, // 34: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
-	2,  // 35: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
-	14, // 36: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
-	10, // 37: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	43, // 38: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	37, // 39: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	44, // 40: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	16, // 41: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	45, // 42: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	19, // 43: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	18, // 44: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
-	46, // 45: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	10, // 46: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	37, // 47: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	44, // 48: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	44, // 49: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	16, // 50: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	47, // 51: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	16, // 52: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	48, // 53: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	25, // 54: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	26, // 55: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	24, // 56: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	34, // 57: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
-	49, // 58: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	49, // 59: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	35, // 60: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
-	50, // 61: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	51, // 62: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	7,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	8,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	39, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	9,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	40, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	41, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	42, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	25, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	28, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	43, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	6,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
+	44, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	39, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	15, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
+	4,  // 33: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
+	14, // 34: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
+	13, // 35: branchyard.cluster.Check.turn:type_name -> branchyard.cluster.Turn
+	1,  // 36: branchyard.cluster.Turn.step:type_name -> branchyard.cluster.Turn.Step
+	3,  // 37: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
+	16, // 38: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
+	11, // 39: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	45, // 40: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	39, // 41: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	46, // 42: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	18, // 43: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	47, // 44: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	21, // 45: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	20, // 46: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
+	48, // 47: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	11, // 48: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	39, // 49: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	46, // 50: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	46, // 51: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	18, // 52: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	49, // 53: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	18, // 54: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	50, // 55: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	27, // 56: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	28, // 57: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	26, // 58: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	36, // 59: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
+	51, // 60: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	51, // 61: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	37, // 62: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
+	52, // 63: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	53, // 64: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -4033,16 +4239,16 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[22].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[32].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[23].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   35,
+			NumEnums:      2,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
