@@ -30,7 +30,7 @@ One thread of the worker traces a check's sandbox (`sandbox/limitwatch`). Agents
 | inotify, IPC objects, timers | likewise |
 | memory without cgroups | likewise, for writable mappings |
 | open files | the rlimit is one above a power of two, so a thread's `FDSize` passes that only if it took the last descriptor. It is read at each exit. A program that picks a high number spoils that, and every call is then watched |
-| scratch space, its files, and the disk under `/cache` | the room is polled faster than it can be filled. Under 128 MiB every call is watched, and so is `SIGBUS` |
+| scratch space, its files, and the disk under `/cache` | the room is polled faster than it can be filled, and a late poll is made up for before a deletion or an exit. Under 128 MiB every call is watched, and so is `SIGBUS` |
 | terminals | every call is watched once half are open |
 | `fallocate` | the worker refuses it itself |
 | file size, paths, written bytes, links, messages, the read quota | the mount and the socket report them |
@@ -56,8 +56,7 @@ The rest did not show in a profile, and is guessed to be the Go runtime's monito
 
 ## What is left
 
-- A check whose scratch space or `/dev/shm` is under 128 MiB is slow throughout.
-- If the worker stalls while a check writes its last 128 MiB and deletes them again, that refusal is missed.
-- A traced thread is woken by a signal that it ignores, so `epoll_wait` may give `EINTR`, as under `strace`.
-- Linux also gives `EAGAIN` for a new thread while another thread of the process is in `exec`. That would fail the check.
+- A check whose scratch space or `/dev/shm` is under 128 MiB is slow throughout, and so is one that has asked for a descriptor of 8,192 or more. A `dd` of 300,000 single bytes then took 20 s, against 0.6.
+- If the worker stalls while a check writes its last 128 MiB and closes that file, which has no name, [the refusal is missed](bugs/stalled-worker-misses-full-scratch.md).
+- A traced thread is [woken by a signal that it ignores](bugs/check-is-woken-by-an-ignored-signal.md), so `epoll_wait` may give `EINTR`, as under `strace`.
 - A worker that may not trace cannot start a check. Passing unwatched would be the fault again.

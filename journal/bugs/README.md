@@ -739,6 +739,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Named files in a cache kept a small disk full](cache-keeps-a-small-disk-full.md) | sandbox | partly fixed |
 | [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
 | [A check passes when it is out of descriptors](check-passes-out-of-descriptors.md) | checks | fixed |
+| [A check failed though it met no limit](check-fails-though-it-met-no-limit.md) | checks | fixed |
+| [A stalled worker missed that a check's scratch space was full](stalled-worker-misses-full-scratch.md) | checks | open in part |
+| [A check is woken by a signal that it ignores](check-is-woken-by-an-ignored-signal.md) | checks | open |
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
 | [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | fixed |
 | [A folder was older than what it outdated](folder-is-older-than-what-it-outdates.md) | times | fixed |

@@ -8,5 +8,6 @@ const architecture = unix.AUDIT_ARCH_X86_64
 // These include calls that newer architectures lack.
 var (
 	olderLimitedCalls = map[uint32]LimitedCall{unix.SYS_FORK: startsTask, unix.SYS_VFORK: startsTask, unix.SYS_INOTIFY_INIT: watchesFiles}
+	olderFreeingCalls = []uint32{unix.SYS_UNLINK}
 	duplicatingCalls  = []uint32{unix.SYS_DUP2, unix.SYS_DUP3}
 )

@@ -7,5 +7,6 @@ const architecture = unix.AUDIT_ARCH_AARCH64
 
 var (
 	olderLimitedCalls map[uint32]LimitedCall
+	olderFreeingCalls []uint32
 	duplicatingCalls  = []uint32{unix.SYS_DUP3}
 )

@@ -25,13 +25,14 @@ type LimitedCall struct {
 	// What completes "it could not".
 	What string
 	// Errors are how the kernel refuses it for a limit, whether that is the sandbox's, its tenant's or the machine's.
-	Errors []unix.Errno
+	Errors     []unix.Errno
+	StartsTask bool
 }
 
 var (
-	startsTask   = LimitedCall{"start another process or thread", []unix.Errno{unix.EAGAIN, unix.ENOMEM}}
-	watchesFiles = LimitedCall{"watch more files", []unix.Errno{unix.EMFILE, unix.ENOSPC, unix.ENOMEM}}
-	makesIPC     = LimitedCall{"make another IPC object", []unix.Errno{unix.EMFILE, unix.ENOSPC, unix.ENOMEM}}
+	startsTask   = LimitedCall{What: "start another process or thread", Errors: []unix.Errno{unix.EAGAIN, unix.ENOMEM}, StartsTask: true}
+	watchesFiles = LimitedCall{What: "watch more files", Errors: []unix.Errno{unix.EMFILE, unix.ENOSPC, unix.ENOMEM}}
+	makesIPC     = LimitedCall{What: "make another IPC object", Errors: []unix.Errno{unix.EMFILE, unix.ENOSPC, unix.ENOMEM}}
 )
 
 // LimitedCalls stop for the tracer of a watched sandbox.
@@ -39,11 +40,16 @@ var LimitedCalls = func() map[uint32]LimitedCall {
 	calls := map[uint32]LimitedCall{
 		unix.SYS_CLONE: startsTask, unix.SYS_INOTIFY_INIT1: watchesFiles, unix.SYS_INOTIFY_ADD_WATCH: watchesFiles,
 		unix.SYS_SHMGET: makesIPC, unix.SYS_SEMGET: makesIPC, unix.SYS_MSGGET: makesIPC, unix.SYS_MQ_OPEN: makesIPC,
-		unix.SYS_TIMER_CREATE: {"make another timer", []unix.Errno{unix.EAGAIN}},
+		unix.SYS_TIMER_CREATE: {What: "make another timer", Errors: []unix.Errno{unix.EAGAIN}},
 	}
 	maps.Copy(calls, olderLimitedCalls)
 	return calls
 }()
+
+var freeingCalls = append([]uint32{unix.SYS_UNLINKAT, unix.SYS_TRUNCATE, unix.SYS_FTRUNCATE}, olderFreeingCalls...)
+
+// FreesRoom reports whether a call stops for the tracer only because it could hide that a file system was full.
+func FreesRoom(call uint32) bool { return slices.Contains(freeingCalls, call) }
 
 // The reasons for which the filter stops a call for the tracer.
 const (
@@ -53,6 +59,8 @@ const (
 	ChoosesDescriptor
 	// OpensTerminal is for the call that follows the opening of a pseudo-terminal.
 	OpensTerminal
+	// MayFreeRoom is for a call of which FreesRoom is true.
+	MayFreeRoom
 )
 
 // traced returns the verdict on a call that a watched sandbox stops at, and any other allows.
@@ -71,6 +79,9 @@ func watchedCalls(features *Features) (rules filter) {
 	allow, refusable := verdict(unix.SECCOMP_RET_ALLOW), traced(features, MayBeRefused)
 	for _, call := range slices.Sorted(maps.Keys(LimitedCalls)) {
 		rules = append(rules, ifEqual(call, refusable)...)
+	}
+	for _, call := range freeingCalls {
+		rules = append(rules, ifEqual(call, traced(features, MayFreeRoom))...)
 	}
 	ifHigh := func(argument uint32) filter {
 		return join(load(argument), when(unix.BPF_JGE, uint32(WatchedFiles()/2), traced(features, ChoosesDescriptor)), allow)

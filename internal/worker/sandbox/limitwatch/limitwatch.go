@@ -2,7 +2,7 @@
 // refusals, so a Watch traces the sandbox's threads. See journal/watching-a-check.md.
 //
 // Stopping at every call would make a build several times slower. So a thread stops only
-//   - at the calls that the seccomp filter picks, such as forks, to show their results;
+//   - at the calls that the seccomp filter picks, such as forks, to show their results, and deletions, to show the room before them;
 //   - as it exits, when its table of descriptors is still as large as it has ever been;
 //   - at every call, once the sandbox is near a limit that any call could meet.
 package limitwatch
@@ -40,6 +40,8 @@ type Watch struct {
 	// nearLimit asks the tracer to stop at every call from now on.
 	nearLimit atomic.Bool
 	approach  sync.Once
+	// lookBy is when the room that was last seen can have been filled.
+	lookBy atomic.Pointer[time.Time]
 	// started is set once init has forked. A signal could cut short its reading of the command before that.
 	started atomic.Bool
 	pauses  chan *pause

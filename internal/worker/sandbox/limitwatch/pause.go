@@ -2,6 +2,7 @@ package limitwatch
 
 import (
 	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -56,11 +57,32 @@ func (w *Watch) try(patience time.Duration, do func()) error {
 	return nil
 }
 
-// hold leaves threads at their stops until a pause is over. One that is exiting goes on, since an exec may be waiting for it.
-func (t *tracer) hold(p *pause) {
-	held, still := map[int]stop{}, false
+// serveHolds settles the doubted refusals, and makes the pauses that have been asked for.
+func (t *tracer) serveHolds() {
+	for {
+		if len(t.doubted) > 0 {
+			held := maps.Clone(t.doubted)
+			t.hold(held, quickPatience)
+			t.confirming = true
+			t.release(held)
+			t.confirming = false
+		}
+		select {
+		case p := <-t.pauses:
+			held := map[int]stop{}
+			p.still <- t.hold(held, p.patience)
+			<-p.over
+			t.release(held)
+		default:
+			return
+		}
+	}
+}
+
+// hold adds threads to held as they stop, and reports whether all have. One that is exiting goes on, since an exec may be waiting for it.
+func (t *tracer) hold(held map[int]stop, patience time.Duration) (still bool) {
 	t.interruptAll()
-	for deadline := time.Now().Add(p.patience); !still && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(patience); !still && time.Now().Before(deadline); {
 		stops, _ := collect(nil, unix.WNOHANG)
 		for _, s := range stops {
 			if held[s.tid] = s; !s.status.Stopped() || s.event() == unix.PTRACE_EVENT_EXIT {
@@ -72,8 +94,11 @@ func (t *tracer) hold(p *pause) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(sweepEvery.Nanoseconds())), nil) // a signal only makes it shorter
 		}
 	}
-	p.still <- still
-	<-p.over
+	return still
+}
+
+func (t *tracer) release(held map[int]stop) {
+	t.lookIfOverdue()
 	for _, s := range held {
 		t.handle(s)
 	}

@@ -22,6 +22,9 @@ type call struct {
 
 // refusal returns the limit that a call's error stands for, or "".
 func (t *tracer) refusal(tid int, c *call, errno unix.Errno) string {
+	if t.metOwnLimit(tid, c, errno) || asksForHugePages(c) {
+		return ""
+	}
 	if limited, found := confine.LimitedCalls[uint32(c.number)]; found && slices.Contains(limited.Errors, errno) {
 		return "it could not " + limited.What
 	}
@@ -40,6 +43,33 @@ func (t *tracer) refusal(tid int, c *call, errno unix.Errno) string {
 		}
 	}
 	return ""
+}
+
+// metOwnLimit reports whether a call failed for an rlimit that a program had set below the sandbox's, as a test of its errors does.
+func (t *tracer) metOwnLimit(tid int, c *call, errno unix.Errno) bool {
+	softLimit := func(tid, resource int) uint64 {
+		limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
+		_ = unix.Prlimit(tid, resource, nil, &limit) // one that is gone has none
+		return limit.Cur
+	}
+	switch {
+	case errno == unix.EAGAIN && confine.LimitedCalls[uint32(c.number)].StartsTask:
+		return softLimit(tid, unix.RLIMIT_NPROC) <= min(uint64(len(t.threads)), softLimit(t.options.Init, unix.RLIMIT_NPROC)-1)
+	case errno == unix.ENOMEM && (c.number == unix.SYS_MMAP || c.number == unix.SYS_MPROTECT):
+		return min(softLimit(tid, unix.RLIMIT_DATA), softLimit(tid, unix.RLIMIT_AS)) < softLimit(t.options.Init, unix.RLIMIT_DATA)
+	}
+	return false
+}
+
+// asksForHugePages is true of a call that most machines refuse to anyone. PostgreSQL, for one, tries it and goes on.
+func asksForHugePages(c *call) bool {
+	const sharedHugePages = 0o4000 // SHM_HUGETLB
+	return c.number == unix.SYS_MMAP && c.arguments[3]&unix.MAP_HUGETLB != 0 || c.number == unix.SYS_SHMGET && c.arguments[2]&sharedHugePages != 0
+}
+
+// mayBeForExec is true of an error that Linux also gives for a new thread while another is in exec (copy_fs in kernel/fork.c).
+func mayBeForExec(c *call, errno unix.Errno) bool {
+	return c.number == unix.SYS_CLONE && errno == unix.EAGAIN && c.arguments[0]&unix.CLONE_FS != 0
 }
 
 // noteDescriptors looks at a thread's table, unless that may have grown for a number that a program chose.

@@ -57,16 +57,28 @@ func (w *Watch) Expect(bytes int64) (left int64) {
 // pollRoom looks again before the room that it last saw can have been filled.
 func (w *Watch) pollRoom() {
 	for !w.nearLimit.Load() {
-		seconds := float64(w.Expect(0)) / fillRate
+		start := time.Now()
+		due := start.Add(time.Duration(min(float64(w.Expect(0))/fillRate, 1) * float64(time.Second)))
+		w.lookBy.Store(&due)
 		select {
 		case <-w.ended:
 			return
-		case <-time.After(time.Duration(min(seconds, 1) * float64(time.Second))):
+		case <-time.After(time.Until(due)):
 		}
 	}
 }
 
-// noteIfFull is for a write to a mapping, which is no call.
+// lookIfOverdue stands in for a poll that is late, as in a worker that has stalled. A thread stops before it deletes or
+// shortens a file, and before it exits, so what it filled is still full.
+func (t *tracer) lookIfOverdue() {
+	if due := t.lookBy.Load(); !t.everyCall && (due == nil || time.Now().After(*due)) {
+		if room, _ := t.room(); room < margin {
+			t.nearLimit.Store(true)
+		}
+	}
+}
+
+// noteIfFull is for a write that was not watched, such as one to a mapping.
 func (w *Watch) noteIfFull() {
 	if _, full := w.room(); full {
 		w.note(noRoom)

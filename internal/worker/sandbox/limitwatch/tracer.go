@@ -28,7 +28,11 @@ type tracer struct {
 	everyCall bool
 	// choseNumber is set once a program has asked for a high descriptor.
 	choseNumber bool
-	charged     time.Duration
+	// doubted has threads that are kept at a refusal until all others have stopped. An exec that caused it has killed them
+	// by then, so no program hears of it. confirming is set while those that are left go on.
+	doubted    map[int]stop
+	confirming bool
+	charged    time.Duration
 }
 
 type thread struct {
@@ -47,7 +51,7 @@ type stop struct {
 func (s stop) event() int { return int(s.status >> 16) }
 
 func newTracer(w *Watch) *tracer {
-	return &tracer{Watch: w, threads: map[int]*thread{}, charged: threadTime()}
+	return &tracer{Watch: w, threads: map[int]*thread{}, doubted: map[int]stop{}, charged: threadTime()}
 }
 
 func (t *tracer) run() {
@@ -55,17 +59,14 @@ func (t *tracer) run() {
 	var stops []stop
 	for count, alive := 0, true; alive; {
 		stops, alive = collect(stops[:0], 0)
+		t.lookIfOverdue()
 		for _, s := range stops {
 			t.handle(s)
 			if count++; count%chargeEvery == 0 {
 				t.charge()
 			}
 		}
-		select {
-		case p := <-t.pauses:
-			t.hold(p)
-		default:
-		}
+		t.serveHolds()
 	}
 }
 
@@ -88,6 +89,7 @@ func collect(stops []stop, options int) (_ []stop, alive bool) {
 
 // handle lets a thread go on from a stop. A request fails only for a thread that has been killed, which reports that next.
 func (t *tracer) handle(s stop) {
+	delete(t.doubted, s.tid)
 	if !s.status.Stopped() {
 		delete(t.threads, s.tid)
 		return
@@ -107,8 +109,9 @@ func (t *tracer) handle(s stop) {
 	stopped.vforking = s.event() == unix.PTRACE_EVENT_VFORK
 	switch event, why := s.event(), s.status.StopSignal(); {
 	case event == unix.PTRACE_EVENT_SECCOMP:
-		t.inspect(s.tid, stopped)
-		request = unix.PTRACE_SYSCALL // a fork that succeeds stops at its event first
+		if t.inspect(s, stopped); !confine.FreesRoom(uint32(stopped.call.number)) {
+			request = unix.PTRACE_SYSCALL // a fork that succeeds stops at its event first
+		}
 	case event == unix.PTRACE_EVENT_EXIT:
 		t.noteDescriptors(s.tid)
 	case event == unix.PTRACE_EVENT_STOP && why != unix.SIGTRAP: // it stays stopped until SIGCONT
@@ -116,7 +119,10 @@ func (t *tracer) handle(s stop) {
 		return
 	case event != 0:
 	case why == callStop:
-		t.inspect(s.tid, stopped)
+		t.inspect(s, stopped)
+		if _, kept := t.doubted[s.tid]; kept {
+			return
+		}
 	default:
 		if signal = why; signal == unix.SIGBUS {
 			t.noteIfFull()
@@ -129,14 +135,14 @@ func (t *tracer) handle(s stop) {
 }
 
 // inspect looks at a thread that has stopped before or after a call.
-func (t *tracer) inspect(tid int, stopped *thread) {
+func (t *tracer) inspect(s stop, stopped *thread) {
 	var info struct { // struct ptrace_syscall_info
 		operation uint8
 		_         [23]byte
 		call      call
 		reason    uint32
 	}
-	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(tid), unsafe.Sizeof(info), uintptr(unsafe.Pointer(&info)), 0, 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(s.tid), unsafe.Sizeof(info), uintptr(unsafe.Pointer(&info)), 0, 0)
 	switch result := int64(info.call.number); { // after a call, its result is in the number's place
 	case errno != 0:
 	case info.operation != unix.PTRACE_SYSCALL_INFO_EXIT:
@@ -145,7 +151,11 @@ func (t *tracer) inspect(tid int, stopped *thread) {
 			t.prepareFor(info.reason)
 		}
 	case result < 0:
-		if what := t.refusal(tid, &stopped.call, unix.Errno(-result)); what != "" {
+		switch what := t.refusal(s.tid, &stopped.call, unix.Errno(-result)); {
+		case what == "":
+		case mayBeForExec(&stopped.call, unix.Errno(-result)) && !t.confirming && t.met.Load() == nil:
+			t.doubted[s.tid] = s
+		default:
 			t.note(what)
 		}
 	}
@@ -169,6 +179,7 @@ func (t *tracer) noteNearness() {
 	if !t.everyCall && t.nearLimit.Load() {
 		t.everyCall = true
 		t.interruptAll()
+		t.noteIfFull() // it may have been seen late
 	}
 }
 
