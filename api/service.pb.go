@@ -533,10 +533,12 @@ func (x *RunResults) GetResults() []*RunResult {
 }
 
 type OutputFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stderr        bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stderr  bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Of a live run: a secret has been replaced by *** somewhere in its output so far. A receipt has output_masked.
+	Masked        bool `protobuf:"varint,4,opt,name=masked,proto3" json:"masked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,13 @@ func (x *OutputFrame) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *OutputFrame) GetMasked() bool {
+	if x != nil {
+		return x.Masked
+	}
+	return false
 }
 
 // RunEvent carries output. The last event of an ended run has the result.
@@ -5593,11 +5602,12 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x19.branchyard.v1.RunRequestR\brequests\"@\n" +
 	"\n" +
 	"RunResults\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.branchyard.v1.RunResultR\aresults\"S\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.branchyard.v1.RunResultR\aresults\"k\n" +
 	"\vOutputFrame\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x91\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
+	"\x06masked\x18\x04 \x01(\bR\x06masked\"\x91\x01\n" +
 	"\bRunEvent\x12\x1f\n" +
 	"\vfirst_frame\x18\x01 \x01(\rR\n" +
 	"firstFrame\x122\n" +

@@ -371,7 +371,9 @@ type Output struct {
 	// The worker does not know the run.
 	Unknown bool `protobuf:"varint,3,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// Set if this tenant may see the frames, and they are numbered from 0. Otherwise only the leader can say.
-	Tenant        string `protobuf:"bytes,60,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,60,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// A secret has been hidden somewhere in the run's output so far.
+	Masked        bool `protobuf:"varint,61,opt,name=masked,proto3" json:"masked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,13 @@ func (x *Output) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *Output) GetMasked() bool {
+	if x != nil {
+		return x.Masked
+	}
+	return false
 }
 
 // Stop has the worker end a run as killed, keeping its output.
@@ -1317,12 +1326,13 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1d\n" +
 	"\n" +
 	"from_frame\x18\x02 \x01(\rR\tfromFrame\x12\x17\n" +
-	"\aat_once\x18\x03 \x01(\bR\x06atOnce\"\xd7\x01\n" +
+	"\aat_once\x18\x03 \x01(\bR\x06atOnce\"\xef\x01\n" +
 	"\x06Output\x128\n" +
 	"\x06frames\x18\x01 \x03(\v2 .branchyard.cluster.Output.FrameR\x06frames\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +
 	"\aunknown\x18\x03 \x01(\bR\aunknown\x12\x16\n" +
-	"\x06tenant\x18< \x01(\tR\x06tenant\x1aM\n" +
+	"\x06tenant\x18< \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06masked\x18= \x01(\bR\x06masked\x1aM\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +

@@ -139,6 +139,7 @@ func (m *Output) CloneVT() *Output {
 	r.Done = m.Done
 	r.Unknown = m.Unknown
 	r.Tenant = m.Tenant
+	r.Masked = m.Masked
 	if rhs := m.Frames; rhs != nil {
 		tmpContainer := make([]*Output_Frame, len(rhs))
 		for k, v := range rhs {
@@ -692,6 +693,9 @@ func (this *Output) EqualVT(that *Output) bool {
 		return false
 	}
 	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Masked != that.Masked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1681,6 +1685,18 @@ func (m *Output) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Masked {
+		i--
+		if m.Masked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Tenant) > 0 {
 		i -= len(m.Tenant)
@@ -2743,6 +2759,9 @@ func (m *Output) SizeVT() (n int) {
 	l = len(m.Tenant)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Masked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4179,6 +4198,26 @@ func (m *Output) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Masked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Masked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7169,6 +7208,26 @@ func (m *Output) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tenant = stringValue
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Masked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Masked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
