@@ -60,7 +60,18 @@ That costs a busy file of one size which agents repair through the mount. On thr
 | increments that four such loops land in 6 s | 159 and 198 | 28 and 36 |
 | starting a process that writes a file | 2.7, 1.9 and 1.8 ms | 2.3, 2.0 and 1.5 ms |
 
-Runs that start again, and typed reads, never wait. Showing every commit in the second before the attempt would need no wait, but a file's time would then go back from one run to the next.
+Runs that start again, and typed reads, never wait. The wait was so dear because the repair held the file meanwhile. Two rules now spare it:
+
+- A run with a repair command, or whose agent expects a repair, shows every commit before the second in which it began. Plain runs do not, since a file's time would then differ from one run to the next.
+- A repair command has a new sandbox. If no file stays in the branch either, nothing can hold a time, even that of the run's own write.
+
+| increments that four loops land in 6 s, one run of each in turn | 0.5 | always waiting | now |
+| --- | --- | --- | --- |
+| plain | 262 | 29 | 240 |
+| and read the file again | 198 | 29 | 200 |
+| and make another file | 214 | 31 | 214 |
+
+A refresh still waits, as does a second repair that keeps a file.
 
 ## Beside release 0.5
 

@@ -62,6 +62,8 @@ type Options struct {
 	Resumes bool
 	// Open says that nobody could make the branch's changes again from the start.
 	Open bool
+	// RepairsByCommand says that a conflict is left to a command, in a new sandbox.
+	RepairsByCommand bool
 	// DryRun says that the branch will not be submitted.
 	DryRun bool
 	// RunsChecks says that the checks of merge rules will be run. Otherwise files under those rules do not merge.
@@ -147,7 +149,9 @@ func New(ctx context.Context, world World, options Options) *Branch {
 	b.guard = guardState{Guard: options.Guard, checked: now}
 	b.moveTo(options.Version)
 	b.takeHanded()
-	b.clear()
+	if b.clear(); options.RepairsByCommand {
+		b.leaveSecond()
+	}
 	return b
 }
 

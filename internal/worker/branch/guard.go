@@ -256,5 +256,8 @@ func (b *Branch) Check() {
 func (b *Branch) KeepGoing() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !b.repairs {
+		b.leaveSecond()
+	}
 	b.guard.StopEarly, b.repairs = false, true
 }

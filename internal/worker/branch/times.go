@@ -67,6 +67,17 @@ func (b *Branch) awaitClock() {
 	b.options.WriteTimes.Await(b.world.Now().UnixNano(), b.times.Latest()+1)
 }
 
+// leaveSecond spares the first repair a wait for the next second. Scratch files that come from another sandbox may be
+// older than a recent commit, and must stay so.
+func (b *Branch) leaveSecond() {
+	if !b.options.sharesScratch() {
+		b.times.LeaveSecond()
+	}
+}
+
+// sharesScratch reports whether scratch files may pass from one of the run's sandboxes to the next.
+func (o Options) sharesScratch() bool { return o.Open || o.Resumes }
+
 // timeOf returns the time to show for a file.
 func (b *Branch) timeOf(f *file) int64 { return cmp.Or(f.mtimeNs, b.placeOf(f)) }
 

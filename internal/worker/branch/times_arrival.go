@@ -140,9 +140,16 @@ func (t timer) awaitSecond() {
 	for e, stored := range t.updated {
 		mistaken = mistaken || stored.Kind == pb.Entry_FILE && seconds.Mistakes(e.path, int64(stored.Size), now)
 	}
-	if mistaken {
+	if mistaken && t.mayRemember() {
 		t.options.WriteTimes.Await(now, seconds.Clears())
 	}
+}
+
+// mayRemember reports whether anything can still hold a time that was shown. Once a plain run's sandbox has ended,
+// only the files that stay in its branch can.
+func (t timer) mayRemember() bool {
+	ended := t.options.RepairsByCommand && t.mirror.Load() == nil && !t.options.sharesScratch()
+	return !ended || slices.ContainsFunc(t.entries, func(e *entry) bool { return e.changed && e.file != nil })
 }
 
 func (t timer) orderFiles() {

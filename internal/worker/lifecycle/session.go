@@ -99,6 +99,7 @@ func (r *Run) play() error {
 	options.Guard, options.Counted = s.guard(), r.counted
 	options.AwaitMemory = s.awaitMemory
 	options.Resumes, options.Open = r.nextSnapshot() != "", r.spec.Open
+	options.RepairsByCommand = len(r.spec.RepairCommand) > 0
 	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
 	defer s.branch.Close()
 	defer s.start.scratch.close()

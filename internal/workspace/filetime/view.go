@@ -48,6 +48,15 @@ func Resume(now, firstChange int64, version uint64) View {
 	return v
 }
 
+// LeaveSecond has the view show every commit before the second in which it began, unless it has shown one too late
+// for that. A file that arrives then has a later second than the one that it replaces, with no wait.
+func (v *View) LeaveSecond() {
+	ns := v.beganNs - v.beganNs%int64(time.Second) - v.beganNs%jitterRange // as in Resume
+	if place, last, shown := v.spans.Max(); !shown || last.last+v.position(v.beganAt)+lateRoom-v.position(place) <= ns {
+		v.beganNs = ns
+	}
+}
+
 // A span holds the times that were shown for the files of one commit.
 type span struct{ first, last, shift int64 }
 
