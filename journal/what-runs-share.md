@@ -14,8 +14,8 @@ A list of tools to keep out would always lack one. So everything is the run's ow
 | cache | its key | shared |
 | --- | --- | --- |
 | Go's builds | hashes of the inputs, [where they cover all](go-cache-program.md) | as before |
-| Go's modules | a version, checked against `go.sum` | as before. Two contents for one version fail that check, unless the module is new to `go.sum` and no checksum database covers it |
-| pip's downloads | the URL, under HTTP's rules. Index pages are asked for again, and files are checked against the index's hash | yes |
+| Go's modules | a version, checked against `go.sum` | [only by their lines of `go.sum`](bugs/unchecked-download-crosses-runs.md) |
+| pip's downloads | the URL, under HTTP's rules. Index pages are asked for again, and files are checked against the index's hash | at first. Now [only if asked](bugs/unchecked-download-crosses-runs.md) |
 | pip's wheels | the source's URL, also for `file:///workspace/…` (`_get_cache_path_parts`) | no |
 | ccache, direct mode | the headers that were read, but not those that were missing (its manual calls this "a catch") | no |
 | ccache, preprocessor mode | the preprocessed text, the options and the compiler's content, but no file that the assembler includes | no |

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A registry has other content under the name that a dry run fetched, and no checksum covers it. A run must land what its registry has.
-# It lands the dry run's. By default that is a Go module which go.sum lacks, under GOSUMDB=off. With `pip`, it is a URL with no hash.
+# By default that is a Go module which go.sum lacks, under GOSUMDB=off. With `pip`, it is a URL with no hash.
 # Breaks: docs/sandbox.md#the-build-cache. CONTROL=1 leaves out the dry run.
 # Other cases: pip
 . "$(dirname "$0")/../lib.sh"

@@ -513,7 +513,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A test poisoned the required check's cache](landed-test-poisons-the-check.md) | checks | fixed |
 | [A trimmed cache shared its files with the old one](trimmed-cache-shares-files-with-old-one.md) | checks | fixed |
 | [A dry run's output landed in another run's commit](state-named-by-path-is-shared.md) | sandbox | fixed |
-| [A download that no checksum covers passes between runs](unchecked-download-crosses-runs.md) | sandbox | open |
+| [A download that no checksum covers passes between runs](unchecked-download-crosses-runs.md) | sandbox | fixed |
 | [An idle sandbox's failed volume failed the next run](idle-sandbox-keeps-a-failed-volume.md) | sandbox | fixed |
 | [A power cut emptied an image's files](power-cut-empties-an-images-files.md) | sandbox | fixed |
 | [Pip stayed cold after its cache was removed](pip-stays-cold-after-a-purge.md) | sandbox | fixed |

@@ -21,11 +21,10 @@ const ownCaches = confine.Home + "/.cache"
 
 // cacheEnvironment leads tools to their caches. An image's variables and the command's own prevail.
 func cacheEnvironment(command *Command) []string {
-	const modules = "GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules
 	if command.ColdCache { // all of its cache is its own
-		return []string{"XDG_CACHE_HOME=" + confine.Cache, modules}
+		return []string{"XDG_CACHE_HOME=" + confine.Cache, "GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules}
 	}
-	return []string{"XDG_CACHE_HOME=" + ownCaches, modules, "PIP_CACHE_DIR=" + confine.PipCache}
+	return []string{"XDG_CACHE_HOME=" + ownCaches, "GOMODCACHE=" + confine.Home + "/" + buildcache.OwnGoModules}
 }
 
 // goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too
@@ -60,8 +59,6 @@ func unshared(pairs []string) []string {
 			case own == part:
 			case name == "PATH" || name == "PYTHONPATH":
 				parts[j] = own + ":" + part
-			case name == "PIP_CACHE_DIR":
-				parts[j] = confine.PipCache
 			default:
 				parts[j] = own
 			}

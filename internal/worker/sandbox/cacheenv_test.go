@@ -16,11 +16,11 @@ func TestOnlyKnownCachesAreShared(t *testing.T) {
 	for _, command := range []*Command{{}, {ImageEnv: image}} {
 		var shared []string
 		for _, pair := range environment(command) {
-			if name, value, _ := strings.Cut(pair, "="); strings.Contains(value, confine.Cache) {
+			if name, value, _ := strings.Cut(pair, "="); strings.Contains(value, confine.Cache) || strings.Contains(value, confine.PipCache) {
 				shared = append(shared, name)
 			}
 		}
-		if want := []string{"GOMODCACHE", "GOCACHEPROG"}; !slices.Equal(shared, want) {
+		if want := []string{"GOCACHEPROG"}; !slices.Equal(shared, want) {
 			t.Errorf("with the image's %q, %q lead to the shared cache, want %q", command.ImageEnv, shared, want)
 		}
 	}
@@ -31,7 +31,7 @@ func TestAnImagesPathsInTheCacheAreTheRunsOwn(t *testing.T) {
 	for command, wants := range map[*Command][]string{
 		{ImageEnv: image}: {
 			"VENV=/home/agent/.cache/venv", "PATH=" + confine.BinaryDir + ":/home/agent/.cache/venv/bin:/cache/venv/bin:/bin", image[2],
-			"PIP_CACHE_DIR=" + confine.PipCache,
+			"PIP_CACHE_DIR=/home/agent/.cache/pip",
 		},
 		{ImageEnv: image, Env: image[:1]}:  {image[0]},
 		{ImageEnv: image, ColdCache: true}: {image[0], "XDG_CACHE_HOME=/cache"},
@@ -46,8 +46,8 @@ func TestAnImagesPathsInTheCacheAreTheRunsOwn(t *testing.T) {
 
 func TestOfPipsCachesOnlyTheDownloadsAreShared(t *testing.T) {
 	runner := newRunner(t, Options{})
-	const fill = `cd "$PIP_CACHE_DIR"; for folder in http http-v2 wheels; do mkdir -p $folder/a && touch $folder/a/b; done`
-	const look = `cd "$PIP_CACHE_DIR"; echo http/a/* http-v2/a/* $(find . -path "./wheels/*" -type f)`
+	const fill = "cd " + confine.PipCache + `; for folder in http http-v2 wheels; do mkdir -p $folder/a && touch $folder/a/b; done`
+	const look = "cd " + confine.PipCache + `; echo http/a/* http-v2/a/* $(find . -path "./wheels/*" -type f)`
 	kill := background(t, runner, shell(fill+"; echo; sleep 1000"))
 	expect(t, runner, shell(look), "http/a/b http-v2/a/b")
 	kill()
@@ -62,7 +62,7 @@ func TestPipIsWarmAgainAfterItsCacheWasRemoved(t *testing.T) {
 	runner := newRunner(t, Options{})
 	expect(t, runner, shell("rm -r /cache/.pip"), "")
 	settle(runner)
-	expect(t, runner, shell(`mkdir "$PIP_CACHE_DIR/http/a" "$PIP_CACHE_DIR/http-v2/a"`), "")
+	expect(t, runner, shell("cd "+confine.PipCache+" && mkdir http/a http-v2/a"), "")
 }
 
 func TestAPipeInPlaceOfPipsCacheStopsNoCommand(t *testing.T) {

@@ -194,8 +194,8 @@ func (s *sandbox) setUp() (err error) {
 		s.device, err = mount.Open(devices[0], mount.Options{
 			Name: confine.BranchName, Missing: confine.MissingName, Owner: confine.AgentID, Program: s.program, Words: s.words, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
 			Pause: func(do func()) error { return s.pauser(programs).During(do) }, Refused: s.refused,
-			Builds: s.buildFinder(),
-			Holds:  func() (map[uint64]hold.Holds, bool) { return programs.Holds(confine.Workspace) },
+			Builds: s.buildFinder(), LookingUp: s.offerGoModules,
+			Holds: func() (map[uint64]hold.Holds, bool) { return programs.Holds(confine.Workspace) },
 		})
 	}
 	if err != nil {

@@ -12,10 +12,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path"
 	"syscall"
 	"time"
 
 	"github.com/rogpeppe/go-internal/cache"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
 // PrivateGoCache is an agent's GOCACHE, in its scratch space.
@@ -32,6 +35,7 @@ func GoProgramMain(args []string) int {
 			shared = own
 		}
 		err = serveGo(goFolder{dir: own, owner: args[1]}, goFolder{dir: shared, owner: args[2]}, os.Stdin, os.Stdout)
+		shareGoModules(path.Join(confine.Home, OwnGoModules), confine.Cache) // the go command waits for this
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "branchyard: Go's build cache:", err)

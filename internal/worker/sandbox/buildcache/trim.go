@@ -96,7 +96,7 @@ func kindOf(path []string, info fs.FileInfo) entryKind {
 	switch {
 	case !info.IsDir() || len(path) >= maxDepth:
 		return indivisible
-	case path[0] == GoBuild && len(path) <= 2, path[0] == Ccache:
+	case path[0] == GoBuild && len(path) <= 2, path[0] == Ccache, path[0] == goSums:
 		return divisible
 	case inModules && len(path) > 2 && path[1] == "cache" && path[2] == "download":
 		return divisible

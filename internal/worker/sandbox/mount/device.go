@@ -43,6 +43,8 @@ type Options struct {
 	Holds func() (byInode map[uint64]hold.Holds, all bool)
 	// Charge hears of the CPU that serving costs.
 	Charge func(time.Duration)
+	// LookingUp, if set, hears of each path that a program looks up. The program waits for it.
+	LookingUp func(fs branch.FS, path string)
 	// Refused, if set, hears of each error that a program is given.
 	Refused func(error)
 }

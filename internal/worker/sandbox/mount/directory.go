@@ -19,6 +19,9 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		if err != nil {
 			return err
 		}
+		if hear := m.device.options.LookingUp; hear != nil {
+			hear(r.fs, path)
+		}
 		if err := m.awaitEntry(r, header.Pid, name, path); err != nil {
 			return err
 		}

@@ -1,0 +1,52 @@
+package sandbox
+
+import (
+	"os"
+	"path"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// mostSumBytes bounds the worker's effort on one go.sum. That is about 20,000 lines.
+const mostSumBytes = 2 << 20
+
+// offerGoModules hears of each path that a program looks up. Any go command looks up go.sum before it needs a module that
+// go.sum names, so that is when the run is given the shared ones.
+func (s *sandbox) offerGoModules(fs branch.FS, file string) {
+	if name := path.Base(file); name != "go.sum" && name != "go.work.sum" || s.shape.ownCache != "" {
+		return
+	}
+	shared, err := os.OpenRoot(s.root() + confine.Cache)
+	if err != nil {
+		return
+	}
+	defer shared.Close()
+	home, err := os.OpenRoot(s.root() + confine.Home)
+	if err != nil {
+		return
+	}
+	defer home.Close()
+	if !buildcache.HasGoModules(shared) {
+		return
+	}
+	sums, _ := fs.Peek(file, mostSumBytes) // the program meets any error when it reads
+	asAgent(func() { buildcache.OfferGoModules(string(sums), shared, home) })
+}
+
+// asAgent has the files that a function makes belong to the sandbox's programs.
+func asAgent(do func()) {
+	if os.Geteuid() == 0 {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		group, _ := unix.SetfsgidRetGid(confine.NobodyID) // neither call reports errors
+		user, _ := unix.SetfsuidRetUid(confine.NobodyID)
+		defer unix.Setfsgid(group) //nolint:errcheck // as above
+		defer unix.Setfsuid(user)  //nolint:errcheck // as above
+	}
+	do()
+}
