@@ -40,6 +40,8 @@ type Tenant struct {
 	AllowApply    bool     `protobuf:"varint,9,opt,name=allow_apply,json=allowApply,proto3" json:"allow_apply,omitempty"`
 	// Runs in the branch after the agent, and must exit 0.
 	RequiredCheck []string `protobuf:"bytes,10,rep,name=required_check,json=requiredCheck,proto3" json:"required_check,omitempty"`
+	// Fills /cache for its checks. What it leaves there is kept, and used again while all that it read is unchanged.
+	CheckSetup []string `protobuf:"bytes,121,rep,name=check_setup,json=checkSetup,proto3" json:"check_setup,omitempty"`
 	// Hosts that the proxy serves.
 	AllowHosts []string `protobuf:"bytes,11,rep,name=allow_hosts,json=allowHosts,proto3" json:"allow_hosts,omitempty"`
 	// NAME=VALUE pairs given to runs and masked in their output. Listings leave out the values.
@@ -166,6 +168,13 @@ func (x *Tenant) GetRequiredCheck() []string {
 	return nil
 }
 
+func (x *Tenant) GetCheckSetup() []string {
+	if x != nil {
+		return x.CheckSetup
+	}
+	return nil
+}
+
 func (x *Tenant) GetAllowHosts() []string {
 	if x != nil {
 		return x.AllowHosts
@@ -261,7 +270,7 @@ var File_branchyard_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xed\x05\n" +
+	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\x8e\x06\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +
@@ -275,6 +284,8 @@ const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"allowApply\x12%\n" +
 	"\x0erequired_check\x18\n" +
 	" \x03(\tR\rrequiredCheck\x12\x1f\n" +
+	"\vcheck_setup\x18y \x03(\tR\n" +
+	"checkSetup\x12\x1f\n" +
 	"\vallow_hosts\x18\v \x03(\tR\n" +
 	"allowHosts\x12\x18\n" +
 	"\asecrets\x18\f \x03(\tR\asecrets\x12\x16\n" +
