@@ -642,7 +642,9 @@ type Kept struct {
 	ReadAt  *uint64         `protobuf:"varint,6,opt,name=read_at,json=readAt,proto3,oneof" json:"read_at,omitempty"`
 	Renames []*Kept_Renames `protobuf:"bytes,7,rep,name=renames,proto3" json:"renames,omitempty"`
 	// The rest of the work, which no longer fits.
-	Dropped       []*Dropped `protobuf:"bytes,8,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped []*Dropped `protobuf:"bytes,8,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// The keys that the run read, if a build tool wrote any of its files. Those are current while none of these changes.
+	BuiltFrom     []uint64 `protobuf:"fixed64,30,rep,packed,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *Kept) GetRenames() []*Kept_Renames {
 func (x *Kept) GetDropped() []*Dropped {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Kept) GetBuiltFrom() []uint64 {
+	if x != nil {
+		return x.BuiltFrom
 	}
 	return nil
 }
@@ -1347,7 +1356,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
 	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
-	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xad\x03\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xcc\x03\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
@@ -1359,7 +1368,9 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x06family\x18\x05 \x01(\tR\x06family\x12\x1c\n" +
 	"\aread_at\x18\x06 \x01(\x04H\x00R\x06readAt\x88\x01\x01\x12:\n" +
 	"\arenames\x18\a \x03(\v2 .branchyard.cluster.Kept.RenamesR\arenames\x125\n" +
-	"\adropped\x18\b \x03(\v2\x1b.branchyard.cluster.DroppedR\adropped\x1a\x1f\n" +
+	"\adropped\x18\b \x03(\v2\x1b.branchyard.cluster.DroppedR\adropped\x12\x1d\n" +
+	"\n" +
+	"built_from\x18\x1e \x03(\x06R\tbuiltFrom\x1a\x1f\n" +
 	"\aRenames\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05pathsB\n" +
 	"\n" +

@@ -283,6 +283,11 @@ func (m *Kept) CloneVT() *Kept {
 		}
 		r.Dropped = tmpContainer
 	}
+	if rhs := m.BuiltFrom; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BuiltFrom = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -897,6 +902,15 @@ func (this *Kept) EqualVT(that *Kept) bool {
 	}
 	for i, vx := range this.ContextReads {
 		vy := that.ContextReads[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.BuiltFrom) != len(that.BuiltFrom) {
+		return false
+	}
+	for i, vx := range this.BuiltFrom {
+		vy := that.BuiltFrom[i]
 		if vx != vy {
 			return false
 		}
@@ -1980,6 +1994,17 @@ func (m *Kept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BuiltFrom) > 0 {
+		for iNdEx := len(m.BuiltFrom) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BuiltFrom[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BuiltFrom)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.ContextReads) > 0 {
 		for iNdEx := len(m.ContextReads) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ContextReads[iNdEx])
@@ -2896,6 +2921,9 @@ func (m *Kept) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.BuiltFrom) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.BuiltFrom)*8)) + len(m.BuiltFrom)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5016,6 +5044,58 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContextReads = append(m.ContextReads, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 30:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BuiltFrom = append(m.BuiltFrom, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BuiltFrom) == 0 {
+					m.BuiltFrom = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BuiltFrom = append(m.BuiltFrom, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuiltFrom", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8062,6 +8142,58 @@ func (m *Kept) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ContextReads = append(m.ContextReads, stringValue)
 			iNdEx = postIndex
+		case 30:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BuiltFrom = append(m.BuiltFrom, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BuiltFrom) == 0 {
+					m.BuiltFrom = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BuiltFrom = append(m.BuiltFrom, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuiltFrom", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
