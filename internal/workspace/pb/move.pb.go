@@ -83,7 +83,9 @@ type FetchMove struct {
 	Offer  uint64         `protobuf:"fixed64,2,opt,name=offer,proto3" json:"offer,omitempty"`
 	Part   FetchMove_Part `protobuf:"varint,3,opt,name=part,proto3,enum=branchyard.cluster.FetchMove_Part" json:"part,omitempty"`
 	// Each part is fetched once, in order.
-	Offset        int64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset int64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// With REQUEST: the worker takes all of a MovingRun. One of release 0.5 does not.
+	TakesAll      bool `protobuf:"varint,5,opt,name=takes_all,json=takesAll,proto3" json:"takes_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *FetchMove) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *FetchMove) GetTakesAll() bool {
+	if x != nil {
+		return x.TakesAll
+	}
+	return false
 }
 
 type FetchedMove struct {
@@ -729,12 +738,13 @@ var File_branchyard_cluster_move_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1dbranchyard/cluster/move.proto\x12\x12branchyard.cluster\x1a\x1ebranchyard/cluster/saved.proto\x1a\x1fbranchyard/cluster/worker.proto\"\xb6\x01\n" +
+	"\x1dbranchyard/cluster/move.proto\x12\x12branchyard.cluster\x1a\x1ebranchyard/cluster/saved.proto\x1a\x1fbranchyard/cluster/worker.proto\"\xd3\x01\n" +
 	"\tFetchMove\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05offer\x18\x02 \x01(\x06R\x05offer\x126\n" +
 	"\x04part\x18\x03 \x01(\x0e2\".branchyard.cluster.FetchMove.PartR\x04part\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x03R\x06offset\"+\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x1b\n" +
+	"\ttakes_all\x18\x05 \x01(\bR\btakesAll\"+\n" +
 	"\x04Part\x12\v\n" +
 	"\aREQUEST\x10\x00\x12\t\n" +
 	"\x05STATE\x10\x01\x12\v\n" +

@@ -1234,7 +1234,10 @@ type SavedDebt struct {
 	// The position of its search, counted from 1.
 	Search uint32 `protobuf:"varint,2,opt,name=search,proto3" json:"search,omitempty"`
 	// What a repair found at its path. Only a branch that moves keeps it.
-	Reported      *Entry `protobuf:"bytes,90,opt,name=reported,proto3" json:"reported,omitempty"`
+	Reported *Entry `protobuf:"bytes,90,opt,name=reported,proto3" json:"reported,omitempty"`
+	// It is for the use of an old file that no program has heard of, and the last report has all of it. Only a branch that moves keeps these.
+	UntoldUse     bool `protobuf:"varint,91,opt,name=untold_use,json=untoldUse,proto3" json:"untold_use,omitempty"`
+	UseReported   bool `protobuf:"varint,92,opt,name=use_reported,json=useReported,proto3" json:"use_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1288,6 +1291,20 @@ func (x *SavedDebt) GetReported() *Entry {
 		return x.Reported
 	}
 	return nil
+}
+
+func (x *SavedDebt) GetUntoldUse() bool {
+	if x != nil {
+		return x.UntoldUse
+	}
+	return false
+}
+
+func (x *SavedDebt) GetUseReported() bool {
+	if x != nil {
+		return x.UseReported
+	}
+	return false
 }
 
 // SavedStale is an agent.Stale.
@@ -2000,11 +2017,14 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\aOwnPath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04kept\x18\x03 \x01(\bR\x04kept\"\x90\x01\n" +
+	"\x04kept\x18\x03 \x01(\bR\x04kept\"\xd2\x01\n" +
 	"\tSavedDebt\x124\n" +
 	"\x05stale\x18\x01 \x01(\v2\x1e.branchyard.cluster.SavedStaleR\x05stale\x12\x16\n" +
 	"\x06search\x18\x02 \x01(\rR\x06search\x125\n" +
-	"\breported\x18Z \x01(\v2\x19.branchyard.cluster.EntryR\breported\"\x95\x01\n" +
+	"\breported\x18Z \x01(\v2\x19.branchyard.cluster.EntryR\breported\x12\x1d\n" +
+	"\n" +
+	"untold_use\x18[ \x01(\bR\tuntoldUse\x12!\n" +
+	"\fuse_reported\x18\\ \x01(\bR\vuseReported\"\x95\x01\n" +
 	"\n" +
 	"SavedStale\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
