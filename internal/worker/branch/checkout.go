@@ -17,6 +17,8 @@ type Checkout struct {
 	branch *Branch
 	// committed has each path that the run changes, and its file when the check began. Nil stands for a removal.
 	committed map[string]*file
+	// states has each entry that was changed by then, directories included.
+	states map[string]state
 	// values has the digests of the run's other changes, and writes is the last revision of its files.
 	values map[string][sha256.Size]byte
 	writes uint64
@@ -26,10 +28,13 @@ type Checkout struct {
 
 // NewCheckout takes the changes that a branch has so far for a commit. It fetches nothing, and records no read.
 func NewCheckout(b *Branch) (*Checkout, error) {
-	c := &Checkout{branch: b, committed: map[string]*file{}}
+	c := &Checkout{branch: b, committed: map[string]*file{}, states: map[string]state{}}
 	return c, b.do(nil, "check out", ".", func() (err error) {
 		c.values, c.writes, b.sights = b.data.digests(), b.times.writes, Sights{names: map[uint64]bool{}, moved: map[uint64]bool{}}
 		for _, e := range b.entries {
+			if e.changed {
+				c.states[e.path] = stateOf(e)
+			}
 			switch {
 			case !e.changed:
 			case e.file != nil:

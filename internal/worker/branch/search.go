@@ -67,7 +67,8 @@ func (b *Branch) Search(query agent.Query) ([]agent.Hit, error) {
 
 // SearchNames is Search for a query that depends on no file's content. The mount may call it while it serves a request.
 func (b *Branch) SearchNames(query agent.Query) ([]agent.Hit, error) {
-	return call(b, nil, "search", query.Path, func() ([]agent.Hit, error) {
+	return call(b, nil, "search", query.Path, func() (hits []agent.Hit, err error) {
+		defer func() { b.sights.observer.search(query, hits, err) }()
 		if b.options.Searches == nil {
 			return nil, withErrno(errors.New("this branch cannot search"), syscall.EINVAL)
 		}

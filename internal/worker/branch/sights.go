@@ -3,6 +3,7 @@ package branch
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"hash/maphash"
 	"strings"
 
@@ -24,11 +25,14 @@ type Sights struct {
 	names map[uint64]bool
 	// moved has the hash of each name that a file was taken from, since it may have been read under another.
 	moved map[uint64]bool
+	// observer is nil except during an Observation.
+	observer *observer
 }
 
 // see adds a name to the sights, if the branch is a check's.
 func (b *Branch) see(name string) {
 	s := &b.sights
+	s.observer.see(name)
 	if s.all = s.all || len(s.names) == maxSights; s.names != nil && !s.all {
 		s.names[maphash.String(sightSeed, name)] = true
 	}
@@ -152,16 +156,22 @@ func (b *Branch) digestOf(f *file) (digest [sha256.Size]byte, err error) {
 	sum := sha256.New()
 	if f != nil {
 		fmt.Fprintln(sum, f.mode)
-		step := make([]byte, min(f.size(), copyStep))
-		for offset := int64(0); offset < f.size(); offset += copyStep {
-			n, err := b.readAt(f, step, offset)
-			if err != nil {
-				return digest, err
-			}
-			sum.Write(step[:n])
-		}
+		err = b.copyTo(sum, f)
 	}
-	return [sha256.Size]byte(sum.Sum(nil)), nil
+	return [sha256.Size]byte(sum.Sum(nil)), err
+}
+
+// copyTo gives a file's bytes to a hash.
+func (b *Branch) copyTo(sum hash.Hash, f *file) error {
+	step := make([]byte, min(f.size(), copyStep))
+	for offset := int64(0); offset < f.size(); offset += copyStep {
+		n, err := b.readAt(f, step, offset)
+		if err != nil {
+			return err
+		}
+		sum.Write(step[:n])
+	}
+	return nil
 }
 
 // digests returns one for the changes to each name.

@@ -1,0 +1,259 @@
+package branch
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// observedBytes bounds the names of one Observation.
+const observedBytes = 16 << 20
+
+// An Observation is what programs have asked of a checkout, and done to it. Package seen is what uses it.
+type Observation struct {
+	// Names are paths, and directories with a final slash for their listings, in order. What is under a directory
+	// that the programs made is left out, and so is the repository.
+	Names []string
+	// Searches are those that came before any write.
+	Searches []Searched
+	// Writes include scratch. They are in an order in which they can be made again.
+	Writes []Write
+	// Partial is set if the programs learned or changed something else, such as a counter or the history.
+	Partial bool
+}
+
+// Searched is a search, with the HitsDigest of its result.
+type Searched struct {
+	Query agent.Query
+	Hits  [sha256.Size]byte
+}
+
+// HitsDigest covers all that a search gives.
+func HitsDigest(hits []agent.Hit) [sha256.Size]byte {
+	sum := sha256.New()
+	for _, hit := range hits {
+		fmt.Fprintf(sum, "%#v\n", hit)
+	}
+	return [sha256.Size]byte(sum.Sum(nil))
+}
+
+// A Write puts a file, link or directory where nothing is. With no mode, it removes one.
+type Write struct {
+	Path string
+	Mode uint32
+	Size int64
+}
+
+// observer gathers an Observation.
+type observer struct {
+	Observation
+	checkout *Checkout
+	names    map[string]bool
+	bytes    int
+}
+
+// A state tells whether a changed entry has changed again.
+type state struct {
+	file              *file
+	dir               bool
+	mode              uint32
+	revision, version uint64
+}
+
+func stateOf(e *entry) state {
+	s := state{file: e.file, dir: e.dir, version: e.base.GetVersion()}
+	if e.file != nil {
+		s.mode, s.revision = e.file.mode, e.file.revision
+	}
+	return s
+}
+
+// Observe begins an Observation. It comes before any program has changed the checkout.
+func (c *Checkout) Observe() {
+	c.branch.mu.Lock()
+	defer c.branch.mu.Unlock()
+	c.branch.sights.observer = &observer{checkout: c, names: map[string]bool{}}
+}
+
+// SeeHistory says that a program has been told of commits, which no name stands for.
+func (c *Checkout) SeeHistory() {
+	c.branch.mu.Lock()
+	defer c.branch.mu.Unlock()
+	if o := c.branch.sights.observer; o != nil {
+		o.Partial = true
+	}
+}
+
+func (o *observer) see(name string) {
+	if o == nil || o.names[name] {
+		return
+	}
+	c, path := o.checkout, strings.TrimSuffix(name, "/")
+	within := keys.Parent(path)
+	if path != name {
+		within = path
+	}
+	switch dir := c.branch.paths[within]; {
+	case c.branch.inOwnGitDir(path), dir != nil && dir.dir && c.typeBefore(within) != agent.ModeDir:
+	case namesValue(name), o.bytes > observedBytes:
+		o.Partial = true
+	default:
+		o.names[name], o.bytes = true, o.bytes+len(name)+entryBytes
+	}
+}
+
+func (o *observer) search(query agent.Query, hits []agent.Hit, err error) {
+	if o == nil || o.Partial {
+		return
+	}
+	if o.Partial = err != nil || slices.ContainsFunc(o.checkout.branch.entries, o.isWritten); !o.Partial {
+		o.Searches = append(o.Searches, Searched{query, HitsDigest(hits)})
+	}
+}
+
+// isWritten reports whether a program has changed an entry. The branch also does, as it merges a file that none has seen.
+func (o *observer) isWritten(e *entry) bool {
+	before, changed := o.checkout.states[e.path]
+	if changed {
+		return before != stateOf(e) && o.names[e.path]
+	}
+	return e.changed && !o.checkout.branch.inOwnGitDir(e.path)
+}
+
+// Observed ends the Observation.
+func (c *Checkout) Observed() (*Observation, error) {
+	b := c.branch
+	return call(b, nil, "list the reads in", ".", func() (*Observation, error) {
+		o := b.sights.observer
+		b.sights.observer = nil
+		var removed, dirs, files []*entry
+		for _, e := range b.entries {
+			if !o.isWritten(e) {
+				continue
+			}
+			before, changed := c.states[e.path]
+			isUnknown := !changed && e.base == nil                                  // a typed call has written under it, without a look at what it was
+			isMerged := before.file != nil && before.version != e.base.GetVersion() // so the checkout's copy may not be what was read
+			o.Partial = o.Partial || isUnknown || isMerged || e.file != nil && e.file.isSpecial()
+			was := c.typeBefore(e.path)
+			if was != 0 && (was != agent.ModeDir || !e.dir) {
+				removed = append(removed, e)
+			}
+			if e.file != nil {
+				files = append(files, e)
+			} else if e.dir && was != agent.ModeDir {
+				dirs = append(dirs, e)
+			}
+		}
+		o.Partial = o.Partial || !maps.Equal(c.values, b.data.digests())
+		slices.SortFunc(removed, func(x, y *entry) int { return strings.Compare(y.path, x.path) })
+		slices.SortFunc(dirs, func(x, y *entry) int { return strings.Compare(x.path, y.path) })
+		slices.SortStableFunc(files, func(x, y *entry) int { return cmp.Compare(x.file.revision, y.file.revision) })
+		for _, e := range removed {
+			o.Writes = append(o.Writes, Write{Path: e.path})
+		}
+		for _, e := range dirs {
+			o.Writes = append(o.Writes, Write{Path: e.path, Mode: agent.ModeDir})
+		}
+		for _, e := range files {
+			mode := e.file.mode
+			if !e.file.ownMode {
+				mode = b.checkedOut(mode)
+			}
+			o.Writes = append(o.Writes, Write{e.path, mode, e.file.size()})
+		}
+		observed := o.Observation // a copy, so that it does not keep the branch
+		observed.Names = slices.Sorted(maps.Keys(o.names))
+		return &observed, nil
+	})
+}
+
+// typeBefore returns the type of what the check found at a path that has been looked up, or zero.
+func (c *Checkout) typeBefore(path string) uint32 {
+	before, changed := c.states[path]
+	e := c.branch.paths[path]
+	switch {
+	case before.dir || path == "":
+		return agent.ModeDir
+	case changed || e == nil:
+		return before.mode & agent.ModeType
+	case e.base.GetKind() == pb.Entry_DIRECTORY:
+		return agent.ModeDir
+	}
+	return c.modeBefore(e) & agent.ModeType
+}
+
+// Digest covers what the checkout had at some Names before any program changed it: types, modes, bytes and listings,
+// but no time or version. It records those reads.
+func (c *Checkout) Digest(names []string) (digest [sha256.Size]byte, err error) {
+	b, sum := c.branch, sha256.New()
+	for batch := range slices.Chunk(names, lookupBatch) {
+		err := b.do(nil, "compare", batch[0], func() error {
+			paths := slices.DeleteFunc(slices.Clone(batch), func(name string) bool { return name == "" || strings.HasSuffix(name, "/") })
+			err := b.fetch(paths, strict)
+			for i := 0; i < len(batch) && err == nil; i++ {
+				fmt.Fprintf(sum, "\n%q ", batch[i])
+				if dir, isListing := strings.CutSuffix(batch[i], "/"); isListing {
+					err = c.describeListing(sum, dir, names)
+				} else {
+					err = c.describePath(sum, batch[i])
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return digest, err
+		}
+	}
+	return [sha256.Size]byte(sum.Sum(nil)), nil
+}
+
+// describeListing leaves out the paths that are described by themselves. A program has looked up any that it changed.
+func (c *Checkout) describeListing(to io.Writer, dir string, described []string) error {
+	entries, err := c.branch.names(dir)
+	for _, e := range entries {
+		path := keys.Child(dir, e.Name)
+		if _, found := slices.BinarySearch(described, path); !found && !c.branch.inOwnGitDir(path) {
+			fmt.Fprintf(to, "%q %d ", e.Name, e.Type)
+		}
+	}
+	return err
+}
+
+func (c *Checkout) describePath(to io.Writer, path string) error {
+	b := c.branch
+	e, err := b.resolve(path, strict)
+	if err != nil {
+		return err
+	}
+	if kind := c.typeBefore(path); kind == 0 || kind == agent.ModeDir {
+		fmt.Fprint(to, kind)
+		return nil
+	}
+	f, content := c.committed[path], ""
+	if f == nil {
+		f, content = &file{mode: e.base.Mode, origin: b.originOf(e)}, digestOf(e.base)
+	} else if before := c.states[path]; before.version != e.base.GetVersion() && e.file != nil {
+		f = e.file // the branch has merged it since
+	}
+	if content == "" {
+		sum := sha256.New()
+		if err := b.copyTo(sum, f); err != nil {
+			return err
+		}
+		content = string(sum.Sum(nil))
+	}
+	fmt.Fprintf(to, "%d %x", f.mode, content)
+	return nil
+}
+
+// Branch returns the branch that the checkout shows.
+func (c *Checkout) Branch() *Branch { return c.branch }

@@ -1,0 +1,123 @@
+// Package seen lets the result of a step on one check's branch stand for running that step on another.
+//
+// A Record has all that the step saw, by value: each file's type, mode and bytes, and each miss, listing and search.
+// The step would do the same on any branch that shows the same, but for what it takes from times, chance or the network.
+// Asking a branch whether it does records those reads there. So the leader validates them as if the step had run.
+package seen
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+)
+
+// A Record is what a step saw of a checkout, and wrote to it. It is immutable, and keeps no branch.
+type Record struct {
+	observed branch.Observation
+	digest   Digest
+}
+
+// A Digest covers what a checkout shows to the questions of one Record.
+type Digest = [sha256.Size]byte
+
+// Take is Of for all that a step did since Checkout.Observe. The result is nil if no record can hold all of that.
+func Take(checkout *branch.Checkout) (*Record, error) {
+	observed, err := checkout.Observed()
+	if err != nil || observed.Partial {
+		return nil, err
+	}
+	return Of(checkout, *observed)
+}
+
+// Of returns the record of an observation, from which the caller may have removed what does not matter to it.
+func Of(checkout *branch.Checkout, observed branch.Observation) (*Record, error) {
+	files, err := checkout.Digest(observed.Names)
+	return &Record{observed, withSearches(files, observed.Searches)}, err
+}
+
+func withSearches(digest Digest, searches []branch.Searched) Digest {
+	for _, search := range searches {
+		digest = sha256.Sum256(slices.Concat(digest[:], search.Hits[:]))
+	}
+	return digest
+}
+
+// HoldsOn reports whether a checkout that no program has changed shows the same, and what it shows. It records those reads.
+func (r *Record) HoldsOn(checkout *branch.Checkout) (holds bool, shown Digest, err error) {
+	files, err := checkout.Digest(r.observed.Names)
+	if err != nil || withSearches(files, r.observed.Searches) != r.digest {
+		return false, files, err
+	}
+	searches := slices.Clone(r.observed.Searches)
+	for i, search := range searches {
+		hits, err := checkout.Branch().Search(search.Query)
+		if branch.Errno(err) == syscall.EINVAL { // the step would be told so
+			return false, files, nil
+		} else if err != nil {
+			return false, files, err
+		}
+		searches[i].Hits = branch.HitsDigest(hits)
+	}
+	shown = withSearches(files, searches)
+	return shown == r.digest, shown, nil
+}
+
+// SaveWrites copies the bytes of the step's files, from the checkout that it ran on.
+func (r *Record) SaveWrites(checkout *branch.Checkout, to io.Writer) error {
+	for _, write := range r.observed.Writes {
+		if write.Size == 0 {
+			continue
+		}
+		_, content, _ := checkout.Branch().OwnFile(write.Path)
+		if content == nil {
+			return errors.New("the step's files have changed since it ended")
+		}
+		if _, err := io.CopyN(to, content, write.Size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Redo makes the step's writes, scratch included, on a checkout on which the record holds. It takes what SaveWrites gave.
+func (r *Record) Redo(checkout *branch.Checkout, saved io.Reader) error {
+	files, buffer := branch.FS{Branch: checkout.Branch()}, make([]byte, 256<<10)
+	for _, write := range r.observed.Writes {
+		if err := redo(files, write, saved, buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func redo(files branch.FS, write branch.Write, saved io.Reader, buffer []byte) (err error) {
+	switch write.Mode & agent.ModeType {
+	case 0:
+		if err = files.Remove(write.Path); errors.Is(err, syscall.EISDIR) {
+			err = files.Rmdir(write.Path)
+		}
+		return err
+	case agent.ModeDir:
+		_, err = files.Mkdir(write.Path)
+		return err
+	case agent.ModeLink:
+		if _, err = io.ReadFull(saved, buffer[:write.Size]); err == nil {
+			_, err = files.Symlink(write.Path, string(buffer[:write.Size]))
+		}
+	default:
+		_, err = files.Create(write.Path, write.Mode)
+		for offset := int64(0); offset < write.Size && err == nil; offset += int64(len(buffer)) {
+			part := buffer[:min(write.Size-offset, int64(len(buffer)))]
+			if _, err = io.ReadFull(saved, part); err == nil {
+				err = files.WriteAt(write.Path, part, offset)
+			}
+		}
+	}
+	files.NoteContentRead(write.Path) // the step may have read what was there
+	return err
+}
