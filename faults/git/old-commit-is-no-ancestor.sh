@@ -6,6 +6,7 @@
 # Breaks: docs/git.md: "/workspace is a clone of the trunk", ids differ only "between runs", and git does not take back other runs' commits unasked (`git_undo`).
 # Cause (read): gitrepo/older.go, `graftOlder`, makes a separate chain of commits, with its own ids, for each set of paths, and grafts it for one command only.
 # Repeats: 3 of 3. CONTROL=1 has 10 further versions in place of 1,030.
+# Lane: quiet
 # shellcheck disable=SC2016 # the sandbox's shell expands these
 . "$(dirname "$0")/../lib.sh"
 up

@@ -4,6 +4,7 @@
 # Breaks: docs/snapshots.md, a snapshot has "git's commits, index and stash".
 # Cause (read): gitrepo/saved.go saves the trunk's commits, and not the chains of gitrepo/older.go.
 # CONTROL=1 takes no snapshot.
+# Lane: quiet
 # shellcheck disable=SC2016 # the sandbox's shell expands these
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/git.sh"

@@ -7,6 +7,7 @@
 #   fork to the head at its next attempt. Noting the right fork in the receipt, which would mend
 #   apply/auto-apply-under-retain-loses-work, comes too late for this.
 # Repeats: 3 of 3. CONTROL=1 leaves out retain.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 up
 must by tenant set default --allow-apply
