@@ -50,7 +50,7 @@ func (q *gitQueue) landOrHalve(batch []change, start time.Time, outcomes map[str
 		return q.landOrHalve(batch[half:], start, outcomes)
 	} else if failure != nil {
 		outcomes[batch[0].id] = outcome{failedCheck: true, detail: failure.Error(), waited: time.Since(start)}
-		return nil
+		return nil //nolint:nilerr // a failed check is an outcome
 	}
 	for _, c := range batch {
 		outcomes[c.id] = outcome{landed: true, waited: time.Since(start)}
