@@ -15,11 +15,16 @@ var (
 		`by run --dry-run --id ID -- sh -c 'CHANGE'; by apply ID; commit 'CHANGE'`,
 		`r switch -c ID; commit 'CHANGE; echo ID > a'; by import r; r switch request; commit 'CHANGE; echo ID > b'`,
 		`land 'CHANGE'; r switch -c ID; commit 'echo ID > a'; by import r; r switch request; r merge ID; commit 'CHANGE'`,
+		`r switch -c ID; commit 'CHANGE; : one'; by import r; r switch request; commit 'CHANGE; : two'`,
+		`r switch -c ID; commit 'CHANGE; sed -i 1s/$/x/ list'; by import r; r switch request; commit 'CHANGE; echo ID >> list'`,
 	}
 	changesCopied = []string{
 		`commit 'CHANGE; echo ID > a'; by import r; r commit --amend -m Amended`,
 		`commit 'CHANGE'; commit 'echo ID > a'; by import r; r reset --soft HEAD~2; r commit -m Squashed`,
 		`commit 'CHANGE'; by import r --base HEAD^`,
+		`commit 'CHANGE'; by import r; r commit --amend -m Amended`,
+		`r switch -c ID; commit 'CHANGE'; by import r; r switch request; commit 'echo ID > b'; r cherry-pick ID`,
+		`r switch -c ID; commit 'CHANGE'; by import r; r switch request; r merge --squash ID; r commit --no-edit`,
 		`by run --dry-run --id ID -- sh -c 'CHANGE'; by export --git r --run ID; by apply ID; r merge --squash run/ID; r commit -m Reviewed`,
 		`by run --dry-run --id ID -- sh -c 'CHANGE'; by export --git r --run ID; by apply ID; r merge run/ID; r branch -D run/ID`,
 		`land 'CHANGE'; by export --git r; commit 'echo ID > b'; r cherry-pick branchyard`,
@@ -28,8 +33,8 @@ var (
 )
 
 func TestRandomImportsTellAnEqualChangeFromItsCopy(t *testing.T) {
-	script := `rule NEWS append CHANGELOG.md changelog counts keys
-		commit 'echo first > NEWS; printf "# Changelog\n\n## Unreleased\n\n- first\n" > CHANGELOG.md; echo builds=1 > counts'; by import r`
+	script := `rule NEWS append CHANGELOG.md changelog counts keys list lines
+		commit 'echo first > NEWS; printf "# Changelog\n\n## Unreleased\n\n- first\n" > CHANGELOG.md; echo builds=1 > counts; seq 9 > list'; by import r`
 	stories := uint64(len(changesMadeApart) + len(changesCopied))
 	for _, seed := range sequenceSeeds(stories) {
 		random, id := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint("seed-", seed)

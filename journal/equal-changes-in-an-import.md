@@ -9,7 +9,7 @@ Always conflicting was built for 0.5, and undone: git copies commits, and four d
 | the commit | the revision copies it if |
 | --- | --- |
 | any | its commits to that file include an export of that version or a later one, by their trailers |
-| a git import | it changes every file that the import did, as an amended or squashed commit does |
+| a git import | it changes every file that the import did, and [something more ties them](bugs/two-requests-bump-a-count-once.md) |
 | an `apply` | it names the applied run in a trailer, or the repository has that run's review branch |
 | a restore | the file came from git, or the revision has a review of some run |
 
@@ -17,7 +17,7 @@ Otherwise it conflicts, and a rebase on an export settles that.
 
 **A looser rule was ruled out on paper:** to conflict only if ordinary runs alone had changed the file. It would still swallow the line of an applied dry run, and that of a second pull request.
 
-**What is left.** A pull request that makes the same change as an imported one, and changes all of its other files too, cannot be told from a squashed copy. It merges, as it does in git.
+**What is left.** A pull request that makes the same change as an imported one, and one of its other edits too, counts as a copy. It merges, as it does in git.
 So do equal edits under `lines`, or with no rule.
 
 It costs nothing unless such a file is equal on both sides, and then two or three calls for each of its commits since the base.

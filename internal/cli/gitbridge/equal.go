@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/branchyard/branchyard/api"
@@ -62,12 +61,14 @@ func (e *equalChanges) changedApart(path string, base, content []byte) (bool, er
 	name, version := within(e.options.Prefix, path), e.files[path].Version
 	for version > e.exportVersion && !bytes.Equal(withLF(content), withLF(base)) {
 		commits, err := e.Log(e.ctx, name, &version, 1)
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrInvalid) {
 			return false, err
 		}
-		if len(commits) == 0 || commits[0].Version <= e.exportVersion { // the rest is in the base, or no longer kept
-			origin, err := e.originOf(name, e.files[path])
-			return version == e.files[path].Version && origin == fromRun, err
+		if len(commits) == 0 { // the rest is no longer kept
+			copied, err := e.copiesDropped(path, version)
+			return !copied, err
+		} else if commits[0].Version <= e.exportVersion { // the rest is in the base
+			return false, nil
 		}
 		version = commits[0].Version - 1
 		before, err := e.ReadFile(e.ctx, name, &version)
@@ -84,6 +85,16 @@ func (e *equalChanges) changedApart(path string, base, content []byte) (bool, er
 	return false, nil
 }
 
+// copiesDropped is copies for a version that `retain` has dropped. Only an import leaves a note of where it came from.
+func (e *equalChanges) copiesDropped(path string, version uint64) (bool, error) {
+	for imported, n := range e.notes {
+		if n.version == version {
+			return e.stemsFrom(path, imported)
+		}
+	}
+	return false, nil
+}
+
 func (e *equalChanges) originOf(name string, file *api.Entry) (origin, error) {
 	origins, err := e.origins()
 	if err != nil {
@@ -94,9 +105,8 @@ func (e *equalChanges) originOf(name string, file *api.Entry) (origin, error) {
 
 // copies reports whether the revision's change to a file may be a copy of a commit's.
 func (e *equalChanges) copies(path string, commit *api.Commit) (bool, error) {
-	if trailer(commit.Message, access.GitTrailer) != "" { // an amended or squashed commit changes the same files
-		whole, err := e.commit(commit.Version)
-		return !slices.ContainsFunc(whole.GetChanges(), e.revisionSpares), err
+	if imported := trailer(commit.Message, access.GitTrailer); imported != "" {
+		return e.copiesImport(path, commit.Version, imported)
 	}
 	ids, err := e.repo.revList(e.revision, e.bases, "--full-history", "--", path)
 	if err != nil {
@@ -124,12 +134,6 @@ func (e *equalChanges) copies(path string, commit *api.Commit) (bool, error) {
 		return origin != fromRun || len(reviewed) > 0, err
 	}
 	return e.isReviewOf(commit, reviewed)
-}
-
-func (e *equalChanges) revisionSpares(change *api.Change) bool {
-	name, _ := api.UnquotePath(change.Key) // the gateway quoted it
-	path, inside := strings.CutPrefix(name, within(e.options.Prefix, ""))
-	return slices.Contains([]string{"add", "modify", "merge", "delete"}, change.Kind) && inside && e.base[path] == e.theirs[path]
 }
 
 // isReviewOf reports whether a commit applied a run that the revision names, or whose review branch the repository has.
