@@ -3,20 +3,7 @@
 # leaves work where it cannot land ends `nested_edit` and keeps that work.
 # Promised: docs/git.md, "Work trees and clones".
 . "$(dirname "$0")/../lib.sh"
-up
-must git init lib; echo 1 >lib/l; printf 'a\nb\n' >lib/run.bat; echo '*.bat eol=crlf' >lib/.gitattributes; commit lib first
-must git init p; echo /build/ >p/.gitignore; must git -C p submodule add "$T/lib" sub
-must git -C p config -f .gitmodules submodule.sub.url /tmp/lib; commit p first; must by import p
-tar -cf lib.tar lib
-n=0
-try() { n=$((n + 1)); by run --json --id run$n --stdin -- sh -ec "tar -xC /tmp; git config --global protocol.file.allow always; $1" <lib.tar >receipt; }
-files() { by ls | xargs; }
-lands() { try "$1" || fail "$1: $(cat receipt)"; [ "$(files)" = "$2" ] || fail "$1 left: $(files)"; }
-keeps() {
-	try "$1"; grep -q nested_edit receipt || fail "$1: $(cat receipt)"
-	by diff run$n | grep -q "$2" || fail "$1 kept: $(by diff run$n)"
-}
-plain='.gitignore .gitmodules'
+. "$LIB/nested.sh"
 lands '/usr/bin/git submodule update --init; test -e sub/l; test -z "$(git status -s)"' "$plain"
 keeps '/usr/bin/git submodule update --init; echo mine >>sub/l' +mine
 keeps 'git submodule add /tmp/lib other' 'Subproject commit'

@@ -124,6 +124,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git diff --output` wrote nothing](diff-output-vanishes.md) | git | fixed |
 | [`git clean` emptied a nested clone](clean-empties-nested-clone.md) | git | fixed |
 | [A work tree landed as a copy of the project](work-tree-lands-as-a-copy.md) | git | fixed |
+| [A commit in a nested clone passed for a fetched one, and was lost](own-commit-passes-for-fetched.md) | git | fixed |
+| [A clone with no edit aborts a run (partly fixed)](unedited-clone-aborts-a-run.md) | git | open |
 | [`git reset --hard` failed midway](reset-deletes-midway.md) | git | fixed |
 | [`git clean` left junk](clean-leaves-junk.md) | git | fixed |
 | [`git log`, `diff` and `show` answered wrongly](history-answers-wrongly.md) | git | fixed |
@@ -872,6 +874,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A new file hid the tracked ones from a wildcard](wildcard-restore-misses-tracked-files.md) | git | fixed |
 | [A repeated check took two messages, and others were not repeated](repeated-check-takes-two-messages.md) | checks | fixed |
 | [An import dropped a line that an agent had added too](import-swallows-an-equal-addition.md) | imports | fixed |
+| [Two pull requests raised a count once](two-requests-bump-a-count-once.md) | imports | fixed |
 | [A file that git's own lists ignore landed unseen](excluded-file-lands-unseen.md) | git | fixed |
 | [A lock on an image's file is felt by another tenant (open)](lock-on-an-image-stops-another-tenant.md) | sandbox | open |
 | [A stale snapshot could not land after a change of policy](snapshot-cannot-land-after-a-policy-change.md) | repairs | fixed |

@@ -2,6 +2,7 @@ package branch
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -107,12 +108,10 @@ func (w *workTrees) text(path string) ([]byte, error) {
 func (w *workTrees) open(top, dotGit *entry) (*NestedTree, error) {
 	tree := &NestedTree{Dir: top.path, GitDir: dotGit.path, CommonDir: dotGit.path, Staged: top.indexed}
 	if dotGit.dir {
-		config, err := w.text(dotGit.path + "/config")
-		has := func(name string) bool { e := w.b.paths[dotGit.path+"/"+name]; return e != nil && e.file != nil }
-		if !bytes.Contains(config, []byte("[remote ")) && !slices.ContainsFunc([]string{"FETCH_HEAD", "packed-refs", "objects/info/alternates"}, has) {
+		if copied, err := w.hasCopied(dotGit.path); !copied || err != nil {
 			return nil, err
 		}
-		return tree, err
+		return tree, nil
 	}
 	link, err := w.text(dotGit.path)
 	target, isLink := bytes.CutPrefix(link, []byte("gitdir: "))
@@ -125,6 +124,20 @@ func (w *workTrees) open(top, dotGit *entry) (*NestedTree, error) {
 		tree.CommonDir = inWorkspace(tree.GitDir, common)
 	}
 	return tree, err
+}
+
+// hasCopied reports whether a repository was cloned or has fetched. A new project may gain a remote or pack its
+// references too, but its history begins with a commit of its own.
+func (w *workTrees) hasCopied(gitDir string) (bool, error) {
+	has := func(name string) bool { e := w.b.paths[gitDir+"/"+name]; return e != nil && e.file != nil }
+	if has("FETCH_HEAD") || has("objects/info/alternates") {
+		return true, nil
+	}
+	config, errConfig := w.text(gitDir + "/config")
+	log, errLog := w.text(gitDir + "/logs/HEAD")
+	first, _, _ := bytes.Cut(log, []byte("\n"))
+	isNew := bytes.Contains(first, []byte("\tcommit (initial)"))
+	return !isNew && (has("packed-refs") || bytes.Contains(config, []byte("[remote "))), errors.Join(errConfig, errLog)
 }
 
 // inWorkspace returns the name of what a line of git's leads to from a directory, or "" unless that is in some .git.
@@ -224,7 +237,7 @@ func (w *workTrees) survey() (found []*NestedTree, work map[*entry]bool, err err
 			if work[e] = holding[tree]; e.file != nil {
 				inGitDirs = append(inGitDirs, e.path)
 			}
-		} else if holding[tree] && e.file != nil && !e.file.isSpecial() && !e.isTracked() {
+		} else if holding[tree] && e.file != nil && !e.file.isSpecial() && (!e.isTracked() || e.isDisplaced()) {
 			ignored, err := tree.rules.Ignores(name)
 			if err != nil {
 				return nil, nil, err

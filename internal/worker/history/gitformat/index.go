@@ -60,6 +60,7 @@ func (t CachedTree) appendTo(data []byte, name string) []byte {
 const (
 	indexHeader                                = 12
 	modeOffset, idOffset, flagsOffset, nameAt  = 24, 40, 60, 62
+	sizeOffset                                 = 36
 	flagAssumeUnchanged, flagExtended, maxName = 0x8000, 0x4000, 0xfff
 	stageShift                                 = 12
 	flagSkipWorktree, flagIntentToAdd          = 0x4000, 0x2000
@@ -141,7 +142,16 @@ func dirtyBitmap(entries []Entry) []byte {
 }
 
 // ParseIndex reads an index of version 2 to 4, without its extensions. Its paths take at most three times its size.
-func ParseIndex(index []byte) (entries []Entry, err error) {
+func ParseIndex(index []byte) ([]Entry, error) { return parseIndex(index, nil) }
+
+// IndexedSizes returns the size, modulo 4 GiB, that each file had when git last wrote or added it.
+func IndexedSizes(index []byte) (map[string]uint32, error) {
+	sizes := map[string]uint32{}
+	_, err := parseIndex(index, sizes)
+	return sizes, err
+}
+
+func parseIndex(index []byte, sizes map[string]uint32) (entries []Entry, err error) {
 	if len(index) < indexHeader || string(index[:7]) != "DIRC\x00\x00\x00" || index[7] < 2 || index[7] > compressedVersion {
 		return nil, ErrMalformed
 	}
@@ -153,6 +163,9 @@ func ParseIndex(index []byte) (entries []Entry, err error) {
 		}
 		if room -= len(entry.Path); room < 0 {
 			return nil, ErrTooLarge
+		}
+		if sizes != nil {
+			sizes[entry.Path] = bigEndian.Uint32(rest[sizeOffset:])
 		}
 		entries, rest, previous = append(entries, entry), rest[size:], entry.Path
 	}

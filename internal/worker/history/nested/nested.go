@@ -6,7 +6,6 @@
 package nested
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -83,8 +82,9 @@ func stranded(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) 
 	reader := &reader{ctx: ctx, branch: b, trunk: gitrepo.NewPeek(ctx, trunk), trees: map[treeKey]gitformat.Tree{}}
 	workspace := reader.open(&branch.NestedTree{GitDir: branch.GitDir, CommonDir: branch.GitDir})
 	commits, _ := workspace.ownCommits(workspace.head()) // with those that it has pulled from a nested clone
+	isCheckedOut := workspace.wasCheckedOut(workspace.head())
 	for _, tree := range trees {
-		j := judge{repository: reader.open(tree), workspace: workspace, commits: commits}
+		j := judge{repository: reader.open(tree), workspace: workspace, commits: commits, headIsCheckedOut: isCheckedOut}
 		if err := cmp.Or(j.judgeTree(), reader.failure()); err != nil {
 			return nil, err
 		}
@@ -135,11 +135,13 @@ type judge struct {
 	*repository
 	workspace *repository
 	// commits are the run's own that lead to the workspace's HEAD, newest first.
-	commits []gitformat.ID
-	edits   []Edit
+	commits          []gitformat.ID
+	headIsCheckedOut bool
+	edits            []Edit
 }
 
 func (j *judge) judgeTree() error {
+	j.findMade()
 	j.findFetched()
 	head := j.head()
 	if j.Staged && !j.IsLinked() { // the agent wants it in the project, and only an import can note a submodule
@@ -174,10 +176,11 @@ func (j *judge) judgeFiles(head gitformat.ID, bases []gitformat.ID) error {
 		return j.judgeCommit(head, bases, func(name string) bool { return !present[name] })
 	}
 	return j.eachDifference("", j.rootOf(first(bases)), gitformat.ID{}, func(name string) error {
-		if mode, _, _ := j.branch.OwnFile(j.Dir + "/" + name); mode != 0 {
+		if present[name] {
 			return nil
 		}
-		return j.judgeFile(name, side{}, bases)
+		file, _, err := ownSide(j.branch, j.Dir+"/"+name) // it is gone, or is tracked in spite of a list
+		return cmp.Or(err, j.judgeFile(name, file, bases))
 	})
 }
 
@@ -193,7 +196,7 @@ func (j *judge) judgeCommit(commit gitformat.ID, bases []gitformat.ID, wanted fu
 func first(ids []gitformat.ID) gitformat.ID { return cmp.Or(ids...) }
 
 func (j *judge) judgeFile(name string, after side, bases []gitformat.ID) error {
-	if slices.ContainsFunc(bases, func(base gitformat.ID) bool { return j.isCheckoutOf(after, j.fileIn(base, name)) }) {
+	if slices.ContainsFunc(bases, func(base gitformat.ID) bool { return j.isCheckoutOf(name, after, j.fileIn(base, name)) }) {
 		return nil
 	}
 	before := j.fileIn(first(bases), name)
@@ -206,15 +209,6 @@ func (j *judge) judgeFile(name string, after side, bases []gitformat.ID) error {
 		j.edits = append(j.edits, edit)
 	}
 	return err
-}
-
-// isCheckoutOf allows for the line ends that git converts in any repository but the workspace's.
-func (j *judge) isCheckoutOf(file, stored side) bool {
-	if file.Node == stored.Node {
-		return true
-	}
-	return !j.IsLinked() && file.own != nil && file.Mode == stored.Mode && file.size() <= mergedSize &&
-		gitformat.Hash(gitformat.KindBlob, bytes.ReplaceAll(file.content(), []byte("\r\n"), []byte("\n"))) == stored.ID
 }
 
 // workspaceHas reports whether the file that lands under a name has a change, or is a later state of one that had it.
@@ -232,7 +226,8 @@ func (j *judge) workspaceHas(name string, before, after side) (bool, error) {
 	}
 	for i, commit := range j.commits {
 		if j.has(j.workspace.fileIn(commit, name), before, after) {
-			return i > 0 || landing.Node != before.Node, nil // or else HEAD was moved, and the files were left
+			// Otherwise HEAD was moved, and the files were left.
+			return i > 0 || landing.Node != before.Node || j.headIsCheckedOut, nil
 		}
 	}
 	return false, nil

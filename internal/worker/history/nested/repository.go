@@ -22,8 +22,6 @@ const (
 	maxSteps, stepBytes = 32 << 20, 64
 	objectSize          = 32 << 20
 	cachedNames         = 1 << 18
-	// clockSkew is by how many seconds a commit may seem to be older than its ancestor.
-	clockSkew = 24 * 60 * 60
 )
 
 // A reader reads the repositories in one branch.
@@ -74,24 +72,24 @@ type repository struct {
 	refs  map[string]gitformat.ID
 	// roots has the trees of commits.
 	roots map[gitformat.ID]gitformat.ID
+	// sizes has those in the index, once one is needed.
+	sizes map[string]uint32
 	// fetched has commits that came from elsewhere. The parents of those in frontier have yet to be added.
 	fetched  map[gitformat.ID]bool
 	frontier map[gitformat.ID]int64
+	// made has those that git says it made in this tree. None counts as fetched, though a fetch may bring it back.
+	made map[gitformat.ID]bool
 }
 
 var (
 	packedRef     = lazy.Regexp(`(?m)^([0-9a-f]{40}) (.+)(?:\n\^([0-9a-f]{40}))?`)
-	fetchedHead   = lazy.Regexp(`(?m)^[0-9a-f]{40}`)
-	distantRemote = lazy.Regexp(`(?m)^\s*url = (\w+://[^/]|[\w.@-]+:[^:/])`)
-	firstPush     = lazy.Regexp(`(?m)^([0-9a-f]{40}) .*\tupdate by push$`)
-	loggedCommit  = lazy.Regexp(`(?m)^\S+ ([0-9a-f]{40}) .*\tcommit[ :]`)
 	committerTime = lazy.Regexp(`(?m)^committer .*> (\d+) `)
 )
 
 func (r *reader) open(tree *branch.NestedTree) *repository {
 	repo := &repository{
 		reader: r, NestedTree: tree, refs: map[string]gitformat.ID{}, roots: map[gitformat.ID]gitformat.ID{},
-		fetched: map[gitformat.ID]bool{}, frontier: map[gitformat.ID]int64{},
+		fetched: map[gitformat.ID]bool{}, frontier: map[gitformat.ID]int64{}, made: map[gitformat.ID]bool{},
 	}
 	for _, line := range packedRef().FindAllStringSubmatch(string(r.file(tree.CommonDir+"/packed-refs")), -1) {
 		repo.refs[line[2]] = parseID(cmp.Or(line[3], line[1]))
@@ -102,7 +100,7 @@ func (r *reader) open(tree *branch.NestedTree) *repository {
 			if _, data, _ := r.branch.OwnFile(stem + ".pack"); data != nil && index != nil {
 				repo.packs = append(repo.packs, gitformat.Pack{Index: index, Data: data, Recent: noCache{}})
 			}
-		} else if name := strings.TrimPrefix(path, tree.CommonDir+"/"); strings.HasPrefix(name, "refs/") && !strings.HasPrefix(name, "refs/tags/") {
+		} else if name := strings.TrimPrefix(path, tree.CommonDir+"/"); strings.HasPrefix(name, "refs/") {
 			repo.refs[name] = parseID(string(r.file(path)))
 		}
 	}
@@ -112,26 +110,6 @@ func (r *reader) open(tree *branch.NestedTree) *repository {
 func parseID(text string) gitformat.ID {
 	id, _ := gitformat.ParseID(strings.TrimSpace(text))
 	return id
-}
-
-// findFetched starts from the last fetch, the remotes' branches and the tags that came with the clone, which are packed.
-func (r *repository) findFetched() {
-	for _, id := range fetchedHead().FindAllString(string(r.file(r.GitDir+"/FETCH_HEAD"))+string(r.file(r.CommonDir+"/FETCH_HEAD")), -1) {
-		r.addFetched(parseID(id))
-	}
-	pushesLast := distantRemote().Match(r.file(r.CommonDir + "/config")) // one to a folder of the sandbox saves nothing
-	for name, id := range r.refs {
-		if push := firstPush().FindSubmatch(r.file(r.CommonDir + "/logs/" + name)); push != nil && !pushesLast {
-			r.addFetched(parseID(string(push[1])))
-		} else if strings.HasPrefix(name, "refs/remotes/") || strings.HasPrefix(name, "refs/tags/") {
-			r.addFetched(id)
-		}
-	}
-	if r.IsLinked() { // what was committed in the workspace is no edit of this tree's, even once it has been amended there
-		for _, line := range loggedCommit().FindAllSubmatch(r.file(r.CommonDir+"/logs/HEAD"), -1) {
-			r.fetched[parseID(string(line[1]))] = true
-		}
-	}
 }
 
 type noCache struct{}
@@ -148,14 +126,14 @@ func (r *repository) head() gitformat.ID {
 	return cmp.Or(parseID(text), r.refs[ref])
 }
 
-// localTips returns the commits of the branches and the stash.
+// localTips returns the commits of the branches and the stashes, and those made here that any other reference names.
 func (r *repository) localTips() (tips []gitformat.ID) {
 	for _, name := range slices.Sorted(maps.Keys(r.refs)) {
-		if name == "refs/stash" || strings.HasPrefix(name, "refs/heads/") {
-			tips = append(tips, r.refs[name])
+		if id := r.peel(r.refs[name]); name == "refs/stash" || strings.HasPrefix(name, "refs/heads/") || r.made[id] {
+			tips = append(tips, id)
 		}
 	}
-	return tips
+	return append(tips, r.logged(r.CommonDir+"/logs/refs/stash", anyAction)...)
 }
 
 // isWhole reports whether git has written every file of HEAD.
@@ -189,52 +167,6 @@ func (r *repository) commit(id gitformat.ID) (commit gitformat.Commit, unix int6
 		unix, _ = strconv.ParseInt(found[1], 10, 64)
 	}
 	return commit, unix
-}
-
-func (r *repository) isTrunks(id gitformat.ID) bool {
-	kind, _, _ := r.trunk.Object(id)
-	return kind == gitformat.KindCommit
-}
-
-func (r *repository) addFetched(id gitformat.ID) {
-	if !r.fetched[id] && !r.isTrunks(id) {
-		_, r.frontier[id] = r.commit(id)
-	}
-	r.fetched[id] = true
-}
-
-// isFetched reports whether a commit of some time is the trunk's, or an ancestor of one that was fetched.
-func (r *repository) isFetched(id gitformat.ID, unix int64) bool {
-	for found := !r.isTrunks(id); found && !r.fetched[id] && r.step(len(r.frontier)/stepBytes); {
-		found = false
-		for next, time := range r.frontier {
-			if time >= unix-clockSkew && !r.fetched[id] {
-				commit, _ := r.commit(next)
-				delete(r.frontier, next)
-				for _, parent := range commit.Parents {
-					r.addFetched(parent)
-				}
-				found = true
-			}
-		}
-	}
-	return r.fetched[id] || r.isTrunks(id)
-}
-
-// ownCommits returns the commits up to one that the run has made, starting with that one, and the others that they rest on.
-func (r *repository) ownCommits(tip gitformat.ID) (own, bases []gitformat.ID) {
-	seen := map[gitformat.ID]bool{{}: true}
-	for next := []gitformat.ID{tip}; len(next) > 0 && r.step(1); next = next[1:] {
-		if id := next[0]; !seen[id] {
-			seen[id] = true
-			if commit, unix := r.commit(id); r.isFetched(id, unix) {
-				bases = append(bases, id)
-			} else {
-				own, next = append(own, id), append(next, commit.Parents...)
-			}
-		}
-	}
-	return own, bases
 }
 
 func (r *repository) rootOf(id gitformat.ID) gitformat.ID {
