@@ -6,8 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/branchyard/branchyard/api"
 )
 
@@ -16,7 +14,7 @@ import (
 const snapshotPartBytes = 1 << 20
 
 // HoldHistory keeps the history that is retained now from being freed, until a minute after ctx has ended. It returns
-// the oldest version of that, or nil if the gateway is of release 0.4. BackUpSnapshots tells whether the hold has lasted.
+// the oldest version of that. BackUpSnapshots tells whether the hold has lasted.
 func (c *Client) HoldHistory(ctx context.Context) (oldest *uint64, err error) {
 	held, failed := make(chan *uint64, 1), make(chan error, 1)
 	go func() { failed <- c.hold(ctx, &api.HeldHistory{}, held) }()
@@ -37,17 +35,13 @@ func (c *Client) HoldVersion(ctx context.Context, version uint64) {
 func (c *Client) hold(ctx context.Context, request *api.HeldHistory, held chan<- *uint64) error {
 	r := &retrier{client: c}
 	return r.do(ctx, func(s service) error {
-		err := receive(ctx, r, s, service.HoldHistory, request, func(answer *api.HeldHistory) error {
+		return receive(ctx, r, s, service.HoldHistory, request, func(answer *api.HeldHistory) error {
 			if request.Oldest == nil {
 				held <- answer.Oldest
 			}
 			request = answer
 			return nil
 		})
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return nil
-		}
-		return err
 	})
 }
 

@@ -50,7 +50,6 @@ type Client struct {
 	gateways   []*gateway
 	current    atomic.Int64 // the index of the gateway that calls go to
 	answered   atomic.Bool
-	upgraded   atomic.Bool // a gateway of this version has answered
 	unsettled  unsettled
 	refusals   refusalBudget
 }

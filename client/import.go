@@ -40,11 +40,6 @@ type File struct {
 // the files that take their place. If a gateway fails, files is iterated again from the start.
 // The result's receipt says whether the import committed.
 func (c *Client) Import(ctx context.Context, header *api.ImportHeader, files iter.Seq2[File, error]) (result *api.ImportResult, err error) {
-	if header.GetBase() > 0 { // it may have been merged with the workspace, and need a rule's check
-		if err := c.checkRelease(ctx); err != nil {
-			return nil, err
-		}
-	}
 	header = resendable(header)
 	err = c.untilNotLost(ctx, header.Id, func(s service, id string) (*api.Receipt, error) {
 		result, err = tryImport(ctx, s, header, id, files)

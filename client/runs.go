@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -22,7 +21,7 @@ func (c *Client) Start(ctx context.Context, spec *api.RunSpec) (*api.RunResult, 
 }
 
 func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.RunResult, err error) {
-	if err := c.prepare(ctx, request.Spec); err != nil {
+	if err := c.prepare(request.Spec); err != nil {
 		return nil, err
 	}
 	r := c.starting(request.Spec.Id)
@@ -36,7 +35,7 @@ func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.
 
 // RunAttached is like Run, and hands each frame of output to visit exactly once, as it appears.
 func (c *Client) RunAttached(ctx context.Context, spec *api.RunSpec, visit func(*api.OutputFrame)) (*api.RunResult, error) {
-	if err := c.prepare(ctx, spec); err != nil {
+	if err := c.prepare(spec); err != nil {
 		return nil, err
 	}
 	r, events := c.starting(spec.Id), &eventReader{visit: visit}
@@ -77,28 +76,14 @@ func (e *eventReader) read(event *api.RunEvent) error {
 	return nil
 }
 
-func (c *Client) prepare(ctx context.Context, spec *api.RunSpec) error {
+func (c *Client) prepare(spec *api.RunSpec) error {
 	if spec.Id == "" {
 		spec.Id = NewID()
 	}
 	if err := limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if upgrade.NeededBy(spec) {
-		return c.checkRelease(ctx)
-	}
 	return nil
-}
-
-// checkRelease keeps a request from a cluster that would ignore a part of it. A gateway of release 0.3 refuses no field
-// that it does not know, but it lacks the calls for images.
-func (c *Client) checkRelease(ctx context.Context) error {
-	if c.upgraded.Load() {
-		return nil
-	}
-	_, err := c.Images(ctx)
-	c.upgraded.Store(err == nil)
-	return err
 }
 
 // GetRun returns a run's receipt, or its state if it is live. With wait it returns only a receipt.

@@ -152,14 +152,3 @@ func TestCredentialsRotateWhileCommitsFlow(t *testing.T) {
 	w.c = c // it verifies as the operator
 	w.judge(false)
 }
-
-func TestCredentialsChangeOnlyOnceEveryNodeIsUpgraded(t *testing.T) {
-	c, old := upRelease(t, refusedRelease, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "1")
-	for _, name := range []string{"gateway-1", "worker-1", "store-1", "sequencer-1"} {
-		contains(t, c.exits(1, "rotate", "token").stderr, "older version")
-		old.ok("node", "stop", name)
-		c.ok("node", "start", name)
-	}
-	c.ok("rotate", "token")
-	c.ok("tenant", "list")
-}

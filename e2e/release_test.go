@@ -13,17 +13,15 @@ import (
 )
 
 // lastRelease is the one from which a rolling upgrade must work.
-const lastRelease = "fd003297"
-
-// refusedRelease is the one before it, which must not serve beside this version.
-const refusedRelease = "b275c58"
+const lastRelease = "114f150c"
 
 // releases has the commits whose stored data every later version must open, each with a way to its binary.
 var releases = map[string]func() (string, error){
-	"eb55a06":      sync.OnceValues(func() (string, error) { return buildRelease("eb55a06") }),
-	"9887434":      sync.OnceValues(func() (string, error) { return buildRelease("9887434") }),
-	refusedRelease: sync.OnceValues(func() (string, error) { return buildRelease(refusedRelease) }),
-	lastRelease:    sync.OnceValues(func() (string, error) { return buildRelease(lastRelease) }),
+	"eb55a06":   sync.OnceValues(func() (string, error) { return buildRelease("eb55a06") }),
+	"9887434":   sync.OnceValues(func() (string, error) { return buildRelease("9887434") }),
+	"b275c58":   sync.OnceValues(func() (string, error) { return buildRelease("b275c58") }),
+	"fd003297":  sync.OnceValues(func() (string, error) { return buildRelease("fd003297") }),
+	lastRelease: sync.OnceValues(func() (string, error) { return buildRelease(lastRelease) }),
 }
 
 // buildRelease builds a release from the repository's history, beside the binary under test.

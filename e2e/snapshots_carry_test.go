@@ -124,13 +124,3 @@ func TestARunOutlastsItsSnapshot(t *testing.T) {
 	b.commit(0)
 	awaitCollection("2")
 }
-
-func TestNoRunStartsFromASnapshotOnAnOlderWorker(t *testing.T) {
-	c, old := upRelease(t, refusedRelease, oneOfEach...)
-	old.ok("node", "stop", "gateway-1")
-	c.ok("node", "start", "gateway-1")
-	for _, flag := range []string{"--no-queue", "--queue"} {
-		contains(t, c.exits(1, "run", flag, "--from", "snap-1-2", "--", "true").stderr, "older version")
-		contains(t, c.exits(1, "run", flag, "--auto-apply", "--check", "false", "--", "true").stderr, "older version")
-	}
-}

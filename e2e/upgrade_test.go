@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,10 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
-
-	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/client"
 )
 
 // upgradeSteps returns the steps of a rolling upgrade, in the changelog's order. Each restarts one node.
@@ -123,36 +118,6 @@ func TestARollingUpgradeFailsNoRun(t *testing.T) {
 	c.sh(fmt.Sprintf("(seq 1000 -1 1; echo %d) | cmp - page", count))
 }
 
-func TestAClientSendsNoRunThatAnOlderClusterWouldMisread(t *testing.T) {
-	c, old := upRelease(t, refusedRelease, "--sequencers", "1", "--stores", "1", "--workers", "1", "--gateways", "1")
-	options := succeeds(client.FromFolder(c.dir))(t)
-	options.Patience = time.Second
-	caller := succeeds(client.New(options))(t)
-	defer caller.Close()
-	_, err := caller.Run(t.Context(), &api.RunSpec{Command: []string{"touch", "half"}, FromSnapshot: "snap-1-2"})
-	if !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("got %v", err)
-	}
-	c.python(pythonRaises + `
-from branchyard.cluster import Cluster, ClusterError
-cluster = Cluster.from_environment(patience=1)
-raises(ClusterError, cluster.start, "touch half", from_snapshot="snap-1-2")`)
-	old.prints("", "ls")
-}
-
-func TestNothingRunsBesideANodeThatIsTooOld(t *testing.T) {
-	c, old := upRelease(t, refusedRelease, oneOfEach...)
-	for _, node := range []string{"gateway-1", "store-1", "worker-1"} {
-		old.ok("node", "stop", node)
-		c.ok("node", "start", node)
-		contains(t, c.exits(1, "run", "--", "branchyard", "snapshot").stderr, "older version")
-	}
-	old.ok("node", "stop", "sequencer-1")
-	c.ok("node", "start", "sequencer-1")
-	c.awaitWhole()
-	contains(t, c.sh("branchyard snapshot"), "snap-")
-}
-
 func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
 	c, old := upRelease(t, lastRelease, "--stores", "1", "--gateways", "1", "--workers", "2")
 	restart := func(with *cluster, node string) {
@@ -166,16 +131,18 @@ func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
 	contains(t, c.exits(1, "rotate", "certificates").stderr, "older version")
 	restart(old, "worker-2") // until the last step, each can be undone
 	restart(c, "worker-2")
+	old.ok("backup", filepath.Join(t.TempDir(), "backup"))
 	restart(c, "gateway-1")
+	old.sh("touch still-served")
 	contains(t, old.exits(1, "backup", filepath.Join(t.TempDir(), "backup")).stderr, "older than the cluster")
 
 	for _, node := range []string{"sequencer-1", "worker-2"} {
 		data := filepath.Join(c.dir, "data", node)
 		eventually(t, node+" marks its folder", func() bool {
-			return bytes.Contains(succeeds(os.ReadFile(filepath.Join(data, "OWNER")))(t), []byte("release"))
+			return bytes.Contains(succeeds(os.ReadFile(filepath.Join(data, "OWNER")))(t), []byte("release 0.6"))
 		})
 		c.ok("node", "stop", node)
-		contains(t, old.exits(1, "node", "start", node).stderr, "release 0.5 or later")
+		contains(t, old.exits(1, "node", "start", node).stderr, "release 0.6 or later")
 
 		if err := os.RemoveAll(data); err != nil {
 			t.Fatal(err)

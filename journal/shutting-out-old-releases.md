@@ -17,6 +17,17 @@ new node, and new gateways run nothing while any node of 0.3 is up. That replace
 - Refusing sequencers of 0.3 too. A restarted sequencer needs the others as witnesses, so the group would stall with no message from any gateway.
 - A new format number in `cluster.json`. Clients of 0.4 read that file to find the cluster. `authority.json` has the new number, since every save needs it.
 
-## Left
+## Only the last release
 
-While a cluster is part 0.4 and part 0.5, a sequencer that is started with 0.3 can still vote, as it could in 0.4.
+0.5 still had about 300 lines that let 0.4 serve beside it, or refused single calls of older programs. Once the translation of kept changes was gone,
+a worker of 0.4 had to be kept out, so all of them gave way to one number: the oldest release that may take part, which is never below the last.
+
+- **The handshake** offers this release's name, the last one's, and the one that all earlier ones share. Dropping the third was simpler, but then TLS fails
+  before anyone can say why. An old sequencer is now refused too: a cluster from before 0.5 is stopped as a whole, so nobody needs it as a witness.
+- **A new leader logs the last release as the oldest at once.** Nodes of 0.5 would otherwise go on serving a worker of 0.4 that was left over.
+- **A gateway refuses every call of an older Go client.** Those name no release, and neither does a user's own Connect client, which the manual allows.
+  Refusing both would have broken that program for nothing. Every released client accepts no compression, and the library's default accepts gzip, so that tells them apart.
+- **0.5's program may do everything but back up an upgraded cluster.** Its backup would drop files' ages, and `make` could then keep a stale output after a restore.
+
+Given up: the client asked a cluster for its images before any request that 0.3 would have misread. A general check would cost each command a round trip,
+so only `backup` and `rotate certificates`, which ask anyway, refuse an older cluster. Gateways of 0.4 and later refuse a field that they do not know.

@@ -4,16 +4,14 @@
 # winner's new file. It exits 0. A reservation only fixes the order of the race.
 # Breaks: B10, and 0.3's promise that an import undoes no commit that lands meanwhile.
 # Cause (read): client/importretry.go, ImportPlanned, plans again from the new head, so the winner's changes count as differences to remove.
-# Repeats: 3 of 3. CONTROL=1 gives the import an id, so that it has one try. With CASE=old-program, 0.4's command line imports.
-# Other cases: old-program
+# Repeats: 3 of 3. CONTROL=1 gives the import an id, so that it has one try.
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/imports.sh"
 up
 mkdir site; seq 10 >site/page; must by import site
 sed -i 's/^1$/folder/' site/page
 hold page
-program=$BY; [ "${CASE:-}" != old-program ] || program=${BY_04:?set BY_04 to the binary of 0.4}
-"$program" import site --delete ${CONTROL:+--id once} >import.log 2>&1 &
+by import site --delete ${CONTROL:+--id once} >import.log 2>&1 &
 importer=$!
 await 60 someone_waits
 must by branch exec "$HOLDER" -- sh -ec 'echo winner >>page; echo winner >notes'

@@ -12,7 +12,7 @@ OLD=$(realpath "${BY_04:?set BY_04 to the binary of 0.4}")
 must "$OLD" up --sequencers 1 --stores 1 --gateways 1 --workers 1
 mkdir project; echo code >project/main.c
 [ -n "${CONTROL:-}" ] || must "$OLD" import project --id seed
-for node in store-1 sequencer-1 worker-1 gateway-1; do must by node stop $node; must by node start $node; done
+must "$OLD" down; must by up
 [ -z "${CONTROL:-}" ] || must by import project --id seed
 land 'echo mess >junk'
 if [ "${CASE:-}" = token ]; then

@@ -21,10 +21,9 @@ import (
 
 // A roster indexes one configuration's tenants.
 type roster struct {
-	config   *pb.Config
-	tenants  map[string]*api.Tenant
-	tokens   map[string]*api.Tenant // by hash
-	outdated string                 // see outdatedNode
+	config  *pb.Config
+	tenants map[string]*api.Tenant
+	tokens  map[string]*api.Tenant // by hash
 	// See indexForQueue.
 	schedulers []*pb.Node
 	window     int
@@ -32,7 +31,6 @@ type roster struct {
 
 func newRoster(config *pb.Config) *roster {
 	r := &roster{config: config, tenants: map[string]*api.Tenant{}, tokens: map[string]*api.Tenant{}}
-	r.outdated = outdatedNode(config)
 	r.indexForQueue()
 	for _, tenant := range config.Tenants {
 		r.tenants[tenant.Name] = tenant
@@ -66,8 +64,6 @@ type caller struct {
 	refusal error
 	// A run that the workers have no room for goes to the durable queue, instead of being refused.
 	queuesIfBusy bool
-	// The caller is the Go client of an earlier release.
-	older bool
 	// The caller is the durable queue.
 	isQueue bool
 	// The id of the history whose versions it means, if it said.
@@ -86,7 +82,7 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := g.authenticate(r)
 		if err == nil {
-			who.history, err = r.Header.Get(api.HistoryHeader), who.roster.checkReleases(r)
+			who.history, err = r.Header.Get(api.HistoryHeader), who.roster.checkRelease(r)
 		}
 		if err == nil && who.history != "" && who.position != nil {
 			_, err = g.historyOf(r.Context(), who)
@@ -104,7 +100,6 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 			return
 		}
 		who.queuesIfBusy = r.Header.Get(api.IfBusyHeader) == api.IfBusyQueue
-		who.older = fromOlderClient(r.Header)
 		if who.joinKey == nil { // Join looks at its token again itself
 			r.Body = &authenticatedBody{r.Body, g, token{who.token, who.roster}}
 		}

@@ -11,7 +11,7 @@ import (
 // giveAge marks a file that a backup has as built, and keeps the stamp of one that changes only its permissions.
 func (i *importer) giveAge(m *pb.Mutation, file *uploaded, old *pb.Entry, oldHash []byte) {
 	switch {
-	case m == nil || m.Op != pb.Mutation_PUT_FILE || !upgrade.KeepsAges(i.gateway.currentRoster().config):
+	case m == nil || m.Op != pb.Mutation_PUT_FILE || !upgrade.Complete(i.gateway.currentRoster().config):
 	case !m.Creates && !m.Retypes && bytes.Equal(oldHash, m.Body.Sha256):
 		m.Age, m.MtimeNs = filetime.StampOf(old).Age(old.Age.GetBuilt()), old.MtimeNs
 	case file.built:

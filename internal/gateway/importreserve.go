@@ -54,9 +54,6 @@ func (r *ownRun) abandon() {
 
 // reserveImport is the first call.
 func (g *gateway) reserveImport(ctx context.Context, id string, wanted *api.ImportReservation, rules access.Rules) (*api.ImportResult, error) {
-	if err := callerOf(ctx).checkMayImportAgain(wanted); err != nil {
-		return nil, err
-	}
 	footprint, err := importFootprint(wanted, rules)
 	if err != nil {
 		return nil, err

@@ -18,14 +18,10 @@ func (g *gateway) move(ctx context.Context, request *pb.Execute) (*pb.Executed, 
 	switch {
 	case len(others) == 0:
 		return answer, nil
-	case request.Move == nil:
-		return &pb.Executed{}, nil
-	case !request.Spec.GetOpen():
+	case !request.Spec.GetOpen() || request.Move.GetOffer() == nil:
 		return &pb.Executed{Status: pb.Response_INVALID, Error: "only an open branch can move"}, nil
 	}
-	if offer := request.Move.Offer; offer != nil {
-		offer.Address = g.node.Settings.Address // the two workers may not reach each other
-	}
+	request.Move.Offer.Address = g.node.Settings.Address // the two workers may not reach each other
 	offered := &pb.Execute{Spec: request.Spec, Move: request.Move, ConfigEpoch: request.ConfigEpoch, Restart: true, Detach: true}
 	for _, w := range others { // each may be full, or stopping too
 		executed, err := workerapi.Execute.Call(ctx, w.client, offered)
@@ -33,7 +29,7 @@ func (g *gateway) move(ctx context.Context, request *pb.Execute) (*pb.Executed, 
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err != nil, executed.Status == pb.Response_FENCED:
-		case executed.Status == pb.Response_REFUSED, executed.Status == pb.Response_DUPLICATE && request.Move.Offer != nil: // as from release 0.4
+		case executed.Status == pb.Response_REFUSED:
 			answer = executed
 		default:
 			return executed, nil

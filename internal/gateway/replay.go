@@ -11,7 +11,6 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
-	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -66,9 +65,6 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 
 func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, request *api.ReplayRequest, steps chan<- *step) error {
 	left, err := g.changedFiles(ctx, who, end, request.ForGit)
-	if !request.ReadsVeiledNotes && slices.ContainsFunc(left, func(f changedFile) bool { return access.VeilsPaths(f.note.GetValue()) }) {
-		return invalid("version %d was imported by a later release, and this program would export it wrongly: upgrade it", end.Commit.Version)
-	}
 	seesChange := slices.ContainsFunc(left, func(f changedFile) bool { return f.note == nil || who.rules.SeesContextChange(f.path) })
 	for err == nil && len(left) > 0 {
 		count := min(len(left), stepFiles)

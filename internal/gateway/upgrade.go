@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"net/http"
-	"slices"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -10,55 +10,30 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// outdatedNode names a node that is up though it is too old to serve beside this one.
-func outdatedNode(config *pb.Config) string {
-	for _, n := range config.GetNodes() {
-		if upgrade.ReleaseOf(n) < upgrade.Last && !n.Lost {
-			return n.Name
-		}
+// checkRelease refuses a program from before the last release. That one may do all but take a backup of an upgraded
+// cluster, since it would leave out what it does not know of. Every backup asks for the queue.
+func (r *roster) checkRelease(call *http.Request) error {
+	needed := uint32(upgrade.Last)
+	if call.URL.Path == apiconnect.BranchyardBackUpQueueProcedure {
+		needed = upgrade.Oldest(r.config.GetTrust())
 	}
-	return ""
-}
-
-// servedBesideOutdated lists the calls with which an operator finds and removes a node that is too old, or stops a tenant.
-var servedBesideOutdated = []string{
-	apiconnect.BranchyardPingProcedure, apiconnect.BranchyardGetStatusProcedure, apiconnect.BranchyardConfigureProcedure,
-	apiconnect.BranchyardListTenantsProcedure, apiconnect.BranchyardSetTenantProcedure, apiconnect.BranchyardRevokeTokensProcedure,
-	apiconnect.BranchyardGetHeadProcedure, // for their fences
-}
-
-// checkReleases refuses a call that an old node would mishandle, or whose old caller would.
-func (r *roster) checkReleases(call *http.Request) error {
-	if r.outdated != "" && !slices.Contains(servedBesideOutdated, call.URL.Path) {
+	if release, ours := releaseOf(call.Header); ours && release < needed {
 		return failure(connect.CodeFailedPrecondition,
-			"%s has an older version than 0.%d, and cannot serve beside this one: stop it, or start it with this version", r.outdated, upgrade.Last)
-	}
-	// Every backup lists the mailboxes. An older program's would leave out what that program does not know of.
-	if call.URL.Path == apiconnect.BranchyardListMailboxesProcedure && fromOlderCommand(call.Header) {
-		return failure(connect.CodeFailedPrecondition, "this program is older than the cluster: use one of 0.%d or later", upgrade.This)
+			"this program is older than the cluster: use one of 0.%d or later (a client of your own can send the header `%s: %[1]d`)",
+			upgrade.This, api.ReleaseHeader)
 	}
 	return nil
 }
 
-// checkMayImportAgain refuses an older client's second try at a folder's import, which would replace the commit that
-// the first lost to. A repository's import merges instead, and is known by reserving its notes.
-func (c *caller) checkMayImportAgain(wanted *api.ImportReservation) error {
-	if !c.older || len(wanted.ContextPrefixes) > 0 {
-		return nil
+// releaseOf returns the release of this project's Go client, or 0 for one from before they named it. Those differ from
+// other users of their library by accepting no compression.
+func releaseOf(header http.Header) (release uint32, ours bool) {
+	if named := header.Get(api.ReleaseHeader); named != "" {
+		number, err := strconv.ParseUint(named, 10, 32)
+		return uint32(number), err == nil
 	}
-	return failure(connect.CodeFailedPrecondition,
-		"the import lost to another commit, which this program would replace: import again if you mean that, and use one of 0.%d or later", upgrade.This)
-}
-
-// fromOlderClient recognizes the Go client of an earlier release.
-func fromOlderClient(header http.Header) bool {
-	return strings.HasPrefix(header.Get("User-Agent"), "connect-go/") && header.Get(api.ReleaseHeader) == ""
-}
-
-// fromOlderCommand recognizes that client as its command line sets it up.
-func fromOlderCommand(header http.Header) bool {
-	return fromOlderClient(header) && header.Get(api.IfBusyHeader) == ""
+	return 0, strings.HasPrefix(header.Get("User-Agent"), "connect-go/") &&
+		!strings.Contains(header.Get("Accept-Encoding")+header.Get("Connect-Accept-Encoding"), "gzip")
 }

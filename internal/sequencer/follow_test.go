@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
@@ -73,7 +74,7 @@ func (g *trio) ask(request *pb.Request) (string, chan *pb.Response) {
 func TestEveryLeaderWaitsForTheStoresUntilOneHasHeardThem(t *testing.T) {
 	g := &trio{disks: vfs.NewMem(), members: []*pb.Member{{Name: "a", Address: "a"}, {Name: "b", Address: "b"}, {Name: "c", Address: "c"}}}
 	beat := func(role string, first bool, shards ...*pb.ShardProgress) (leader string) {
-		node := &pb.Node{KnowsTrust: true, Name: role, Role: role, Incarnation: 1}
+		node := &pb.Node{Release: upgrade.This, Name: role, Role: role, Incarnation: 1}
 		leader, _ = g.ask(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: &pb.Heartbeat{Node: node, First: first, Ready: true, Shards: shards}}})
 		return leader
 	}

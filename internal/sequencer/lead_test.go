@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
@@ -73,7 +74,7 @@ func TestNothingIsAnsweredAheadOfTheLog(t *testing.T) {
 		Self: self, Seeds: []*pb.Member{self}, Bootstrap: true, Life: 1, Shards: 1, FS: vfs.NewMem(), Dir: "log",
 		WAL: wal.DefaultOptions(1), SnapshotBytes: 1 << 20, Host: l, Logger: slog.New(slog.DiscardHandler),
 	}))
-	beat := &pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: "worker", Role: identity.Worker, Incarnation: 1}, First: true, Ready: true}
+	beat := &pb.Heartbeat{Node: &pb.Node{Release: upgrade.This, Name: "worker", Role: identity.Worker, Incarnation: 1}, First: true, Ready: true}
 	for l.await(l.ask(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})).Status != pb.Response_OK {
 		l.work()
 	}

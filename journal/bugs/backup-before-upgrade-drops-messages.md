@@ -4,4 +4,4 @@
 - **How it showed.** It exited 0.
 - **Cause.** Gateways of eb55a06 read the new form of a mailbox's name as another, empty one.
 - **Fix.** `backup` refuses such a gateway, and fails if a listed mailbox gives no message.
-- **Test.** [faults/operator/backup-before-upgrade-drops-messages.sh](../../faults/upgrades/backup-before-upgrade-drops-messages.sh), which fails at 9887434.
+- **Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** Snapshots and kept changes in those formats begin with a zero byte, which 0.4 cannot parse. So the backup fails until its gateway is upgraded.
 
-**Test.** `faults/rollout/mixed-backup-makes-a-snapshot-undo-a-rival.sh`.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** The Go client now sends its release. A gateway refuses the listing of mailboxes, which every release's backup makes and no other command does, to an older command line. That covers 0.4, whose backup holds no version against `retain`. Older programs cannot be changed, so they are recognized by what they lack: a Go program of 0.4 that turns off `QueueIfBusy` is refused that one call too.
 
-**Test.** `faults/operator/old-backup-omits-queue-and-images.sh`, and `TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded` for 0.4.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

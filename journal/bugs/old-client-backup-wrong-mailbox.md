@@ -4,4 +4,4 @@
 - **How it showed.** After `restore`, one tenant had another's message.
 - **Cause.** The bare name that it asks for can mean the caller's own mailbox.
 - **Fix.** The gateway refuses that ambiguous name from the operator at a fixed version.
-- **Test.** [faults/operator/old-client-backup-wrong-mailbox.sh](../../faults/upgrades/old-client-backup-wrong-mailbox.sh), which fails at 9887434.
+- **Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -8,6 +8,6 @@
 
 **Fix.** The list is gone from the nodes. Nothing runs beside a node of 0.3: see [shutting out old releases](../shutting-out-old-releases.md). My first version refused `tenant set` too, which would have kept an operator from pausing a tenant.
 
-**Test.** `faults/admitted/old-gateway-misses-queued-runs.sh`, and `TestNothingRunsBesideANodeThatIsTooOld`.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.
 
 That test replaces `TestNoSnapshotIsTakenBesideAnOlderWorker` and `TestNoOlderWorkerRestartsARunThatTookASnapshot`, whose mixed clusters can no longer serve.

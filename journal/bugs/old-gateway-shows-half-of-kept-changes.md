@@ -8,4 +8,4 @@
 
 **Fix.** The same: that gateway now fails the call.
 
-**Test.** `faults/rollout/old-gateway-shows-half-of-kept-changes.sh`.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

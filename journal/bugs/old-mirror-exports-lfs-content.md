@@ -8,4 +8,4 @@
 
 **Fix.** The gateway refuses to replay such a note to a program that does not say it understands them.
 
-**Test.** `faults/rollout/old-mirror-exports-lfs-content.sh`.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** `authority.json`, which every save reads before it writes, is now of format 2. Format 1 is still read, and is rewritten at the next save.
 
-**Test.** `faults/operator/old-program-rewrites-the-folder.sh`.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** It can no longer open the folder, and with an empty one no peer takes its calls: see [shutting out old releases](../shutting-out-old-releases.md).
 
-**Test.** `faults/operator/refused-old-sequencer-leads.sh`, and `TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded` for 0.4.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** It first asks a gateway for the cluster's [oldest release](../shutting-out-old-releases.md), and refuses unless that is its own. So the cluster must be up, also one from `init`.
 
-**Test.** `faults/operator/rotate-upgrades-an-old-cluster.sh`, and `TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded` for 0.4.
+**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -5,4 +5,4 @@
   `node token` printed a token that did not work. The changelog warned against both, and nothing enforced it.
 - **Cause.** The change was a new field of `Configure`. An older gateway or leader passed over it, and reported success.
 - **Fix.** It is a call of its own, which an older gateway lacks. A newer one refuses it until every node has said that it can honour it.
-- **Test.** `TestCredentialsChangeOnlyOnceEveryNodeIsUpgraded`, which fails at 6771f1d.
+- **Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -96,7 +97,7 @@ func (r *recorder) endTick(w *world) {
 func recordedWorker(number int) string { return fmt.Sprint("worker-", number%recordedWorkers) }
 
 func heartbeatOf(number int, tenants []trace.Tenant) *pb.Request {
-	node := &pb.Node{KnowsTrust: true, Name: recordedWorker(number), Role: "worker", Incarnation: incarnation, Address: "host:7400", HttpAddress: "host:7401", Cores: 1}
+	node := &pb.Node{Release: upgrade.This, Name: recordedWorker(number), Role: "worker", Incarnation: incarnation, Address: "host:7400", HttpAddress: "host:7401", Cores: 1}
 	beat := &pb.Heartbeat{Node: node, First: tenants == nil, Ready: true, ConfigEpoch: math.MaxInt64}
 	for i := range min(len(tenants), tenantsInBeat) {
 		tenant := tenants[(number+number/recordedWorkers+i)%len(tenants)].ID

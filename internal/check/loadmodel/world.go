@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
@@ -170,7 +171,7 @@ func (w *world) sandboxWait() time.Duration {
 }
 
 func (w *world) heartbeat() {
-	beat := &pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
+	beat := &pb.Heartbeat{Node: &pb.Node{Release: upgrade.This, Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
 	if w.full() {
 		for i, t := range w.source.Header().Tenants {
 			// Queues wander: at any time a third of the tenants have none, and a third have twice the mean.

@@ -50,7 +50,7 @@ func (s *simulation) startLink(machine *world.Machine, role string, report func(
 
 func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 	name := l.machine.Name
-	node := &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation, KnowsTrust: true, Release: upgrade.Coming}
+	node := &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation, Release: upgrade.This}
 	beat := &pb.Heartbeat{Node: node}
 	l.configs.Describe(beat)
 	report(beat)

@@ -25,6 +25,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/storedhistory"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
@@ -123,10 +124,10 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	} else if !caller.Operator {
 		return nil, errors.New("a backup needs the operator's token, since a tenant sees only part of the workspace")
 	}
-	if caller.Cluster == "" {
-		return nil, errors.New("this gateway is of the first release, and would not give this program its messages: take the backup with the program that it runs")
+	if caller.OldestRelease < upgrade.Last {
+		return nil, fmt.Errorf("this cluster has nodes from before 0.%d: take the backup with the program that they run", upgrade.Last)
 	}
-	oldest, err := holdHistory(ctx, cluster)
+	oldest, err := cluster.HoldHistory(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -179,17 +180,6 @@ func committedBytes(status *api.Status) map[string]uint64 {
 		}
 	}
 	return used
-}
-
-func holdHistory(ctx context.Context, cluster *client.Client) (oldest *uint64, err error) {
-	if oldest, err = cluster.HoldHistory(ctx); oldest != nil || err != nil {
-		return oldest, err
-	}
-	status, err := cluster.Status(ctx)
-	if status.GetKeepVersions() > 0 {
-		err = errors.New("this gateway is of release 0.4, and cannot keep `retain` from freeing snapshots during a backup: upgrade it first, or run `branchyard retain all`")
-	}
-	return nil, err
 }
 
 // A writer keeps its first error.

@@ -137,7 +137,7 @@ func (l *Link) beatOnce(ctx context.Context, slack time.Duration) (ready bool) {
 		beat.Problem = err.Error()
 	}
 	beat.Node.Joined, beat.Node.Generation, beat.Node.KnowsTrust = settings.Joined, l.node.Generation, true
-	beat.Node.Release = upgrade.Coming
+	beat.Node.Release = upgrade.This
 	l.configs.Describe(beat)
 	beat.Stopping = l.node.Stopping.Load()
 	l.report(beat)

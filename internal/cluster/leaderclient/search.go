@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -105,6 +106,9 @@ func (l *Link) find() *route {
 		}
 		way.method().Go(way.Client, getHead, func(response *pb.Response, err error) {
 			asked.Delete(way)
+			if old, found := errors.AsType[upgrade.TooOldError](err); found { // it would refuse this node, if it knew how
+				err = rpc.RemoteError(old.Error())
+			}
 			switch refusal, refused := errors.AsType[rpc.RemoteError](err); {
 			case refused:
 				l.refusal.Store(&refusal)

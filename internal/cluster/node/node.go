@@ -76,7 +76,7 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 	}
 	trusted := &trust{}
 	trusted.load(dir)
-	if err := claim(dir, settings, trusted.upgraded()); err != nil {
+	if err := claim(dir, settings, trusted.oldestRelease()); err != nil {
 		lock.Close()
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 	n.SetHealth(Health{Note: "starting"})
 	n.Metrics.MustRegister(n.stalledGauge())
 	n.mountEndpoints()
-	n.Server.SetDistrust(trusted.refusal)
+	n.Server.SetDistrust(n.judgeCaller)
 	if n.Role == identity.Sequencer {
 		signHandshake.Handle(n.Server, n.serveHandshake)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,13 +30,11 @@ const trustLease = 10 * time.Second
 // trust is the newest pb.Trust that a node has heard.
 type trust struct {
 	current   atomic.Pointer[pb.Trust]
-	outdated  atomic.Pointer[[]string] // see the function
 	confirmed atomic.Pointer[time.Time]
 }
 
 // load passes over a file that is missing or damaged, since the first heartbeat brings the trust again.
 func (t *trust) load(dir string) {
-	t.outdated.Store(new([]string))
 	file, _ := os.ReadFile(filepath.Join(dir, trustName))
 	sum, message := file[:min(len(file), sha256.Size)], file[min(len(file), sha256.Size):]
 	stored, want := &pb.Trust{}, sha256.Sum256(message)
@@ -44,7 +43,7 @@ func (t *trust) load(dir string) {
 	}
 }
 
-func (t *trust) upgraded() bool { return t.current.Load().GetOldestRelease() >= upgrade.This }
+func (t *trust) oldestRelease() uint32 { return t.current.Load().GetOldestRelease() }
 
 func (t *trust) refusal(peer tls.ConnectionState) error {
 	current := t.current.Load()
@@ -53,10 +52,9 @@ func (t *trust) refusal(peer tls.ConnectionState) error {
 		return fmt.Errorf("%s was removed from the cluster: stop it, and add a new node", name)
 	case generation < current.GetOldestGeneration():
 		return fmt.Errorf("the certificate of %s has been retired: start it with its new file, or a new join token", name)
-	case peer.NegotiatedProtocol != rpc.Protocol && (t.upgraded() || slices.Contains(*t.outdated.Load(), name)):
-		return fmt.Errorf("%s has an older version than the cluster allows: upgrade it", name)
+	default:
+		return upgrade.CheckNode(current, name, rpc.ReleaseOf(peer))
 	}
-	return nil
 }
 
 // forDialling returns a configuration that also refuses a server which is no longer trusted.
@@ -79,9 +77,6 @@ func (n *Node) SetConfig(config *pb.Config) {
 	case n.configChanged <- struct{}{}:
 	default:
 	}
-	if names := outdated(config); !slices.Equal(names, *n.trust.outdated.Swap(&names)) {
-		n.judgePeers()
-	}
 	next := config.Trust
 	if next.GetRevision() <= n.trust.current.Load().GetRevision() {
 		return
@@ -96,8 +91,17 @@ func (n *Node) SetConfig(config *pb.Config) {
 
 // judgePeers applies the trust to the open connections, in both directions.
 func (n *Node) judgePeers() {
-	n.Server.SetDistrust(n.trust.refusal)
+	n.Server.SetDistrust(n.judgeCaller)
 	n.Peers.VerifyAgain()
+}
+
+// judgeCaller logs a caller that is too old, since the earliest releases do not log what they are told.
+func (n *Node) judgeCaller(peer tls.ConnectionState) error {
+	err := n.trust.refusal(peer)
+	if _, old := errors.AsType[upgrade.TooOldError](err); old {
+		n.Log.Warn("refusing a node", "error", err)
+	}
+	return err
 }
 
 // ConfirmTrust notes that a leader with its majority had no newer trust, at some moment after a time.
@@ -124,7 +128,7 @@ func (n *Node) keepTrust() {
 		if err := renameio.WriteFile(filepath.Join(n.Dir, trustName), append(sum[:], message...), 0o600); err != nil {
 			n.Log.Warn("keeping the list of revoked credentials", "error", err)
 		}
-		if err := claim(n.Dir, n.Settings, n.trust.upgraded()); err != nil {
+		if err := claim(n.Dir, n.Settings, n.trust.oldestRelease()); err != nil {
 			n.Log.Warn("marking the node's folder with its release", "error", err)
 		}
 	}

@@ -8,18 +8,30 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 )
 
-// Protocol is negotiated in the TLS handshake, and shows that both ends are of release 0.5 or later.
-const Protocol = "branchyard/5"
+const protocolPrefix = "branchyard/"
 
-// protocols adds that of release 0.4, whose framing is the same.
-var protocols = []string{Protocol, "branchyard/1"}
+// protocols are offered in the TLS handshake, so that each end learns the other's release. All have one framing.
+// The last is that of every release before 0.5, and lets such a node be told why it is refused.
+var protocols = []string{fmt.Sprint(protocolPrefix, upgrade.This), fmt.Sprint(protocolPrefix, upgrade.Last), protocolPrefix + "1"}
+
+// ReleaseOf returns the release of a connection's other end, or this one if that is later.
+func ReleaseOf(peer tls.ConnectionState) uint32 {
+	release, _ := strconv.ParseUint(strings.TrimPrefix(peer.NegotiatedProtocol, protocolPrefix), 10, 32) // 0 if it named none
+	return uint32(release)
+}
 
 // MaxMessage bounds one request or reply, in bytes. It is all that a header can say, so that any entry in a log can be sent.
 const MaxMessage = math.MaxUint32

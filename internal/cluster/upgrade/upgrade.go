@@ -1,11 +1,38 @@
 // Package upgrade tells which releases may serve together.
 package upgrade
 
-import "github.com/branchyard/branchyard/api"
+import (
+	"fmt"
 
-// NeededBy reports whether a worker of release 0.3 would ignore some part of a run.
-func NeededBy(spec *api.RunSpec) bool {
-	return spec.FromSnapshot != "" || spec.Resume || spec.AutoApply != nil || spec.Image != "" ||
-		spec.MemoryBytes > 0 || spec.ScratchBytes > 0 || spec.MaxProcesses > 0 ||
-		spec.Apply != nil && (len(spec.RepairCommand) > 0 || len(spec.Apply.Imported) > 0)
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Releases are numbered by what follows "0.". Nodes of This one serve beside those of the Last, and of no other.
+const (
+	This = 6
+	Last = 5
+)
+
+// Complete reports whether every node, even one that is down, has this release. From then on no node talks to an older
+// one, and no older program opens a node's folder. So a caller that has seen it once can rely on it, and may store
+// what the last release would drop.
+func Complete(config *pb.Config) bool { return Oldest(config.GetTrust()) >= This }
+
+// Oldest returns the earliest release that may take part in a cluster.
+func Oldest(trust *pb.Trust) uint32 { return max(trust.GetOldestRelease(), Last) }
+
+// TooOldError names a node that may not take part.
+type TooOldError string
+
+func (name TooOldError) Error() string {
+	return fmt.Sprintf("%s has an older version than the cluster allows: start it with 0.%d. To upgrade from before 0.%d, stop every node first",
+		string(name), This, Last)
+}
+
+// CheckNode fails if a node's release may not take part.
+func CheckNode(trust *pb.Trust, name string, release uint32) error {
+	if release < Oldest(trust) {
+		return TooOldError(name)
+	}
+	return nil
 }

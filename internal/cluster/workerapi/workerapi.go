@@ -24,7 +24,6 @@ var (
 	// Drive makes a call to an open branch.
 	Drive = rpc.Method[pb.Drive, pb.Driven]{ID: 67, Name: "worker.drive"}
 	// Move goes from a worker that is stopping to a gateway, which offers the open branch to others.
-	// A request with no move, as a worker of release 0.4 sends, only asks whether there are any.
 	Move = rpc.Method[pb.Execute, pb.Executed]{ID: 86, Name: "gateway.move", From: []string{"worker"}}
 	// FetchMove goes from the worker that takes up an offer to the one that made it, and a gateway passes it on.
 	FetchMove = rpc.Method[pb.FetchMove, pb.FetchedMove]{ID: 230, Name: "worker.fetch_move", From: []string{"worker", "gateway"}}

@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/sequencer/placement"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -58,9 +57,6 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 }
 
 func (l *Leader) raiseCommittedBytes(used map[string]uint64) error {
-	if !upgrade.Complete(l.state.config) {
-		return errors.New("some nodes have an older version, which cannot restore what tenants have used: upgrade or remove them first")
-	}
 	for name, bytes := range used {
 		if l.state.tenants[name] == nil {
 			return fmt.Errorf("there is no tenant %.100q", name)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -85,7 +86,7 @@ func TestALateFirstHeartbeatDisplacesNobody(t *testing.T) {
 	c := newCluster(t, Options{})
 	var late []*pb.Heartbeat
 	for incarnation := range uint64(3) {
-		late = append(late, &pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: "w", Role: roleWorker, Incarnation: incarnation + 1}, First: true, Replaces: incarnation})
+		late = append(late, &pb.Heartbeat{Node: &pb.Node{Release: upgrade.This, Name: "w", Role: roleWorker, Incarnation: incarnation + 1}, First: true, Replaces: incarnation})
 		c.boot("w", roleWorker, incarnation+2)
 	}
 	run := c.start("a")

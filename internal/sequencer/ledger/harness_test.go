@@ -156,7 +156,7 @@ func (c *cluster) beat(beat *pb.Heartbeat) *answer {
 
 func (c *cluster) boot(name, role string, incarnation uint64) *pb.Heartbeat {
 	c.stop(name)
-	node := &pb.Node{Name: name, Role: role, Incarnation: incarnation, KnowsTrust: true, Release: upgrade.This}
+	node := &pb.Node{Name: name, Role: role, Incarnation: incarnation, Release: upgrade.This}
 	beat := &pb.Heartbeat{Node: node, First: true, Replaces: c.follower.nodes[name].GetIncarnation()}
 	c.beat(beat).ok()
 	beat.First = false

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -28,11 +27,8 @@ func (s *State) keepFork(fork uint64) {
 	marks.KeptForks, s.marks = forks, marks
 }
 
-// holdForQueue replaces a tenant's hold. A sequencer of release 0.4 would not, so there are none while one may serve.
+// holdForQueue replaces a tenant's hold.
 func (s *State) holdForQueue(hold *pb.QueueHold) {
-	if !upgrade.Complete(s.config) {
-		return
-	}
 	marks := s.marks.CloneVT() // as in keepFork
 	marks.QueueHolds = slices.DeleteFunc(marks.QueueHolds, func(h *pb.QueueHold) bool { return h.Tenant == hold.Tenant })
 	if hold.Version != nil {

@@ -15,7 +15,7 @@ func TestNoNodeRegistersWithARetiredCertificate(t *testing.T) {
 		c.beat(beat).ok()
 	}
 	c.configure(&pb.Configure{Trust: &api.TrustChange{OldestGeneration: 1}}).ok()
-	late := &pb.Node{Name: "late", Role: roleWorker, Incarnation: 77, KnowsTrust: true, Release: upgrade.This}
+	late := &pb.Node{Name: "late", Role: roleWorker, Incarnation: 77, Release: upgrade.This}
 	c.beat(&pb.Heartbeat{Node: late, First: true}).is(pb.Response_INVALID)
 	late.Generation = 1
 	c.beat(&pb.Heartbeat{Node: late, First: true}).ok()

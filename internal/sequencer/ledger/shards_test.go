@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -113,7 +114,7 @@ func TestARemovedNodeNeverRegistersAgain(t *testing.T) {
 		c.configure(&pb.Configure{RemoveNode: name}).ok()
 		c.failOver()
 		for incarnation := range uint64(3) {
-			c.beat(&pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: name, Role: roleWorker, Incarnation: incarnation}, First: true}).is(pb.Response_INVALID)
+			c.beat(&pb.Heartbeat{Node: &pb.Node{Release: upgrade.This, Name: name, Role: roleWorker, Incarnation: incarnation}, First: true}).is(pb.Response_INVALID)
 		}
 	}
 	same(t, len(c.follower.Config().Nodes), 0)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -116,7 +117,7 @@ func stallRun(number int) string { return fmt.Sprintf("run-%022d", number) }
 // beat leaves out the first so many workers.
 func (w *stallWatch) beat(silent int) {
 	for i := silent; i < stallWorkers; i++ {
-		beat := &pb.Heartbeat{Node: &pb.Node{KnowsTrust: true, Name: stallWorker(i), Role: roleWorker, Incarnation: 1}, First: true, ConfigEpoch: 1 << 62}
+		beat := &pb.Heartbeat{Node: &pb.Node{Release: upgrade.This, Name: stallWorker(i), Role: roleWorker, Incarnation: 1}, First: true, ConfigEpoch: 1 << 62}
 		w.send(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
 	}
 	w.flush()

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
@@ -10,16 +9,20 @@ import (
 
 // checkRelease refuses to register a node that is too old.
 func (s *State) checkRelease(node *pb.Node) error {
-	if oldest := max(s.config.Trust.GetOldestRelease(), upgrade.Last); upgrade.ReleaseOf(node) < oldest {
-		return fmt.Errorf("%s has an older version than the cluster allows: upgrade it", node.Name)
-	}
-	return nil
+	return upgrade.CheckNode(s.config.Trust, node.Name, node.Release)
 }
 
-// completeUpgrade shuts out the last release once no node has it.
+// completeUpgrade shuts out the last release once no node has it. Those before it are shut out at once, since nodes
+// of the last release would serve them until they hear so.
 func (nm *nodeManager) completeUpgrade() {
-	config, older := nm.state.config, func(node *pb.Node) bool { return node.Release < upgrade.This }
-	if !upgrade.Complete(config) && !slices.ContainsFunc(config.Nodes, older) {
-		nm.reconfigure(&pb.Reconfigured{OldestRelease: upgrade.This})
+	config, oldest := nm.state.config, uint32(upgrade.This)
+	if upgrade.Complete(config) {
+		return
+	}
+	if slices.ContainsFunc(config.Nodes, func(node *pb.Node) bool { return node.Release < upgrade.This }) {
+		oldest = upgrade.Last
+	}
+	if config.Trust.GetOldestRelease() < oldest {
+		nm.reconfigure(&pb.Reconfigured{OldestRelease: oldest})
 	}
 }

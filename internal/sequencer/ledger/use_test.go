@@ -14,7 +14,7 @@ func TestHeartbeatsCarryOnlyTheCPUThatChanged(t *testing.T) {
 	now, leader := c.now, NewLeader(c.follower, c.now, Options{})
 	beat := func(whole bool, use ...*pb.TenantUse) (response *pb.Response) {
 		now = now.Add(time.Second)
-		node := &pb.Node{Name: "w", Role: roleWorker, Incarnation: 1, KnowsTrust: true, Release: upgrade.This}
+		node := &pb.Node{Name: "w", Role: roleWorker, Incarnation: 1, Release: upgrade.This}
 		leader.Handle(now, &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: &pb.Heartbeat{Node: node, WholeUse: whole, Use: use}}}, func(r *pb.Response) { response = r })
 		c.index++
 		_, replies := leader.Flush(c.index)

@@ -37,7 +37,7 @@ type Settings struct {
 func NewSettings(config *pb.Config) *Settings {
 	s := &Settings{Epoch: config.Epoch, Tenants: make(map[string]*api.Tenant, len(config.Tenants)), PolicyText: config.Policy}
 	s.PolicyVersion, s.Images, s.Collects = config.PolicyVersion, config.Images, config.KeepVersions > 0
-	s.DropsAges = !upgrade.KeepsAges(config)
+	s.DropsAges = !upgrade.Complete(config)
 	if parsed, err := policy.Parse(config.Policy); err == nil {
 		s.Policy = parsed
 	}

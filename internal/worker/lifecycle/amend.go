@@ -2,14 +2,11 @@ package lifecycle
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
-
-var errOldLeader = errors.New("the leading sequencer is of an earlier release: finish the upgrade first")
 
 func amendment(amend *pb.Amend) *pb.Request {
 	return &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Amend: amend}}}
@@ -17,10 +14,7 @@ func amendment(amend *pb.Amend) *pb.Request {
 
 // amend changes what the leader knows of the run.
 func (r *Run) amend(ctx context.Context, amend *pb.Amend) error {
-	response, err := r.call(ctx, amendment(amend))
-	if err == nil && response.Start == nil {
-		return errOldLeader
-	}
+	_, err := r.call(ctx, amendment(amend))
 	return err
 }
 

@@ -27,9 +27,6 @@ func (s *session) leaveChunks(conflicts []*api.Conflict) error {
 	if err != nil {
 		return err
 	}
-	if response.Start.Serial == next.Serial { // the leader is of release 0.4
-		return s.outOfAttempts(conflicts)
-	}
 	next.Start = response.Start
 	s.attempt.Store(&next)
 	s.chunks.Store(0)

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"bytes"
 	"strings"
 )
 
@@ -56,6 +55,3 @@ func (r Rules) SeesContextChange(key string) bool {
 	path, isNote := GitNotePath(key)
 	return r.CanUseContext(key) && (!isNote || r.CanRead(path))
 }
-
-// VeilsPaths reports whether an import's note has hashes where release 0.4 expects paths.
-func VeilsPaths(note []byte) bool { return bytes.Contains(note, []byte(`"local":["/`)) }
