@@ -31,7 +31,7 @@ func newRuns() *cobra.Command {
 			return Report(c.Command, runs, func(out io.Writer) {
 				Row(out, "ID", "TENANT", "STATE", "ATTEMPTS", "AGE", "COMMAND")
 				for _, run := range slices.Concat(runs.Live, runs.Queued) {
-					Row(out, run.Id, run.Tenant, run.State, run.Attempt, age(run.AcceptedUnixNs), run.Summary)
+					Row(out, run.Id, run.Tenant, liveState(run), run.Attempt, age(run.AcceptedUnixNs), run.Summary)
 				}
 				for _, receipt := range runs.Ended {
 					Row(out, receipt.Id, receipt.Tenant, outcome(receipt), receipt.Attempts, age(receipt.AcceptedUnixNs), receipt.Summary)
@@ -43,6 +43,17 @@ func newRuns() *cobra.Command {
 	command.Flags().Uint32VarP(&request.Limit, "limit", "n", 100, "how many live runs, and how many queued and ended ones")
 	command.Flags().BoolVar(&request.LiveOnly, "live", false, "only runs that have no receipt yet")
 	return command
+}
+
+// liveState adds a run's place among those that are checked in turn.
+func liveState(run *api.LiveRun) string {
+	switch {
+	case run.WaitsFor != "":
+		return fmt.Sprintf("%s (place %d, behind %s)", run.State, run.Place, run.WaitsFor)
+	case run.Place > 0:
+		return fmt.Sprintf("%s (place %d)", run.State, run.Place)
+	}
+	return run.State
 }
 
 func noteOmittedRuns(c Call, runs *api.RunList) {

@@ -32,8 +32,13 @@ func (s *simulation) offerImport() {
 	}
 	record := s.expect(s.newRun("import", writes))
 	record.Witnessed = true // it observes nothing, which is a witness of zero
+	s.importAs(record, writes, nil)
+}
+
+// importAs starts an import for a record that was expected. policy may be nil.
+func (s *simulation) importAs(record *checker.Record, writes steps, policy *string) {
 	s.client.Spawn(func() {
-		response := s.importFiles(record, writes)
+		response := s.importFiles(record, writes, policy)
 		if response.Receipt == nil {
 			stored, _ := s.link.at(0).receipt(forever, record.ID, response.Index)
 			if stored.End == nil {
@@ -48,7 +53,7 @@ func (s *simulation) offerImport() {
 }
 
 // importFiles returns the response that says that the import has ended.
-func (s *simulation) importFiles(record *checker.Record, writes steps) *pb.Response {
+func (s *simulation) importFiles(record *checker.Record, writes steps, policy *string) *pb.Response {
 	accept := &pb.Accept{Run: record.ID, Node: s.client.Name, Nonce: 1}
 	response := &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	for response.Status != pb.Response_OK {
@@ -72,7 +77,7 @@ func (s *simulation) importFiles(record *checker.Record, writes steps) *pb.Respo
 		}
 	}
 
-	commit := &pb.Commit{Fork: fork}
+	commit := &pb.Commit{Fork: fork, Policy: policy}
 	chunks := slices.Collect(slices.Chunk(writes, chunkFiles))
 	for _, chunk := range chunks {
 		add, uploads := s.makeChunk(attempt.Serial, commit, chunk)

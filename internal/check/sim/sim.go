@@ -97,6 +97,10 @@ const (
 	ToolMoved  Event = "tool's open branch left its worker"
 	ToolClosed Event = "tool's open branch was closed"
 	Checked    Event = "check ran"
+
+	GotItsTurn     Event = "run waited for its turn to be checked"
+	KilledInLine   Event = "run was killed while it waited for that turn"
+	CheckedTooSoon Event = "check turned out to meet an earlier one"
 )
 
 // Events returns all that a simulation can count.
@@ -108,7 +112,7 @@ func Events() []Event {
 		Queued, Shed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
 		SnapshotLanded, SnapshotWasStale, FamilyHadLanded, BranchMoved, MovedOnSignal, Preempted, Interrupted,
 		QueuedRunLanded, QueuedRunWasLive, QueuedRunCancelled, QueuedRunRetried, PredecessorFailed, SchedulerReplaced,
-		QueueBackedUp, ToolLanded, ToolMoved, ToolClosed, Checked,
+		QueueBackedUp, ToolLanded, ToolMoved, ToolClosed, Checked, GotItsTurn, KilledInLine, CheckedTooSoon,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)
@@ -230,7 +234,7 @@ func (s *simulation) build() {
 	case shardIsCutOff:
 		s.shape.stores, s.shape.shards, s.shape.sandboxes = max(s.shape.stores, 5), 12, 2
 		fallthrough
-	case toolsRace:
+	case toolsRace, trainRuns:
 		s.shape.keptVersions = 0 // each tool is run again at the version before its commit
 	}
 	if s.RetainOne {

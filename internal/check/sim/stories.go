@@ -37,6 +37,7 @@ const (
 	campaignsRun
 	toolsRace
 	shardIsCutOff
+	trainRuns
 	storyCount
 	storyCycle = 24
 )
@@ -73,6 +74,7 @@ func (s *simulation) startStory() {
 		campaignsRun:      s.runCampaigns,
 		toolsRace:         s.useTools,
 		shardIsCutOff:     s.cutOffAShard,
+		trainRuns:         s.rideTheTrain,
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -23,7 +24,9 @@ func (p toolProcess) check() error {
 		return err
 	}
 	fmt.Fprintln(p.Stdout, checkedDigest(p.fs, changed))
-	p.think()
+	if p.think(); p.hangs {
+		return p.clock.Sleep(time.Hour)
+	}
 	if err := writeFile(p.fs, sourceDir+"/check"+scratchSuffix, "built\n"); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,10 @@ type tool struct {
 	recovery recovery
 	// broken says that any check of its work fails.
 	broken bool
+	// hangs says that any check of it never ends.
+	hangs bool
+	// tenant is drawn at random, unless it is set.
+	tenant string
 	caller
 }
 
@@ -118,7 +123,7 @@ func (s *simulation) offerTool(t *tool) { s.meddle(func() { s.landTool(t) }) }
 
 func (s *simulation) toolSpec(t *tool) *api.RunSpec {
 	spec := &api.RunSpec{Id: t.id, Command: []string{toolCommand}, TimeoutMs: timeoutMs}
-	spec.Tenant = world.Pick(s.World, toolTenant, toolTenant, checkedTenant)
+	spec.Tenant = cmp.Or(t.tenant, world.Pick(s.World, toolTenant, toolTenant, checkedTenant))
 	switch t.recovery {
 	case applyLater:
 		spec.AutoApply = &api.Apply{Check: []string{checkCommand}}

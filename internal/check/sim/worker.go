@@ -84,6 +84,7 @@ func (n *workerNode) Call(ctx context.Context, request *pb.Request) (*pb.Respons
 	n.sim.auditAttempt(request, response)
 	n.sim.noteHeld(request, response)
 	n.sim.noteYield(request, response)
+	n.sim.noteTurn(request, response)
 	if retry := request.GetRetry(); retry != nil && len(retry.Conflicts) == 0 && response.GetStart().GetLostWorker() != "" {
 		if n.sim.Events[RestartBegan]++; n.sim.Chance(0.5) {
 			n.sim.Sleep(n.sim.Between(0, 5*time.Second)) // so that the lost worker may come back meanwhile

@@ -21,7 +21,8 @@ func work(request *pb.Request) uint64 {
 	case *pb.Request_AddChunk:
 		return cost.Work(0, call.AddChunk.GetMutations())
 	case *pb.Request_Check:
-		return callWork + uint64(len(call.Check.GetKeys()))
+		turn := call.Check.GetTurn()
+		return callWork + uint64(len(call.Check.GetKeys())+len(turn.GetReads())+callWork*len(turn.GetChanges()))
 	case *pb.Request_Reserve:
 		return callWork + uint64(footprintSize(call.Reserve.GetWanted())+len(call.Reserve.GetServed()))
 	case *pb.Request_Retry:

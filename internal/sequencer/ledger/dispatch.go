@@ -56,6 +56,8 @@ func (l *Leader) decideForAttempt(c *call) {
 		l.answer(c, l.runs.finish(r, request.GetFinish()))
 	case request.GetCheck().GetAmend() != nil:
 		l.answer(c, l.runs.amend(r, request.GetCheck().Amend))
+	case request.GetCheck().GetTurn() != nil:
+		l.trains.hear(r, c, request.GetCheck().Turn)
 	case request.GetRetry() != nil && attempt.Number+1 == r.attempt() && !r.between():
 		l.answer(c, l.scheduler.started(r))
 	case attempt.Number != r.attempt() || r.between() && request.GetRetry() == nil:

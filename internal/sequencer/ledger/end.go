@@ -82,6 +82,7 @@ func (rm *runManager) end(r *run, end *pb.End, e effects) {
 	if r.owner != nil || r.wait != nil {
 		rm.scheduler.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
 	}
+	rm.trains.leave(r, end.Receipt)
 	for _, c := range r.watchers {
 		rm.answer(c, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
 	}

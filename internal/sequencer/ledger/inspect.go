@@ -34,7 +34,7 @@ func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 			continue
 		}
 		if wantsRuns {
-			response.Runs = append(response.Runs, describe(r))
+			response.Runs = append(response.Runs, l.trains.describe(r))
 		}
 		if wantsReservations && (r.owner.Count() > 0 || r.owner.Waits()) {
 			response.Reservations = append(response.Reservations, l.describeReservation(r))

@@ -10,6 +10,7 @@ type runManager struct {
 	*term
 	scheduler *scheduler
 	nodes     *nodeManager
+	trains    *trains
 
 	held     []*call // calls that wait for a run's end, soonest due first
 	refusals refusals
@@ -23,7 +24,7 @@ func (rm *runManager) getRun(c *call, get *pb.GetRun) {
 	case r == nil:
 		rm.answer(c, &pb.Response{Status: pb.Response_ENDED})
 	case !get.Wait:
-		rm.answer(c, &pb.Response{Runs: []*api.LiveRun{describe(r)}})
+		rm.answer(c, &pb.Response{Runs: []*api.LiveRun{rm.trains.describe(r)}})
 	default:
 		r.dismissible = r.dismissible || get.Dismissible
 		rm.watch(r, c)

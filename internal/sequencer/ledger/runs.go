@@ -66,6 +66,7 @@ type run struct {
 	dismissible          bool   // its worker listens: see dismiss.go
 	submitted            uint32 // the last attempt whose commit could have been held
 	dismissedMs          uint32 // by the clock of the term, which may wrap
+	turnHeard            uint64 // the move and number of its newest Turn
 	watchers             []*call
 	imported             map[keys.Key]bool
 	publication          *publication

@@ -25,6 +25,7 @@ func (l *Leader) runTimers() {
 	l.timersDue = l.clock + timerPeriod
 	l.runs.held = l.sendBack(l.runs.held, heldCalls)
 	l.scheduler.inLine = l.sendBack(l.scheduler.inLine, askAgainAtOnce)
+	l.trains.tick()
 	l.intake.expire()
 	l.state.reservations.Tick(l.clock)
 	l.scheduler.parking.Tick(l.clock, l.scheduler.slowCommits())

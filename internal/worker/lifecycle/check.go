@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/rider"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
@@ -30,6 +32,7 @@ func (s *session) asked() *api.RunSpec {
 
 // land takes the agent's finished work through the checks to a commit. Its result is as submit's, and a conflict is the agent's.
 func (s *session) land(staged func()) error {
+	defer s.leaveTrain()
 	for range mostRepeats {
 		// No check runs beside an agent that has submitted.
 		if err := s.tryToLand(staged); !errors.Is(err, errSettingsChanged) || s.submitting.Load() {
@@ -66,11 +69,18 @@ func (s *session) tryToLand(staged func()) error {
 			return s.submit(staged)
 		}
 		s.setAside()
-		if err := s.checkAndSubmit(s, &checking{due: checks, tallies: map[checkID]branch.Tally{}}, staged); !errors.Is(err, errCheckAgain) {
+		if err := s.takeTurn(checks); err != nil {
 			return err
 		}
-		if err := s.resumeAfterCheck(); err != nil {
+		switch err := s.checkAndSubmit(s, &checking{due: checks, tallies: map[checkID]branch.Tally{}}, staged); {
+		case errors.Is(err, rider.ErrTooSoon):
+			s.notice("%v", err)
+		case !errors.Is(err, errCheckAgain):
 			return err
+		default:
+			if err := s.resumeAfterCheck(); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -104,7 +114,9 @@ func (s *session) checkAndSubmit(before *session, checks *checking, staged func(
 	defer c.branch.Close()
 	c.watch.resume()
 
-	if err = c.runCheck(first); err == nil {
+	endReports := s.rider.Report(c.ctx, c.branch, c.stop)
+	err = c.runCheck(first)
+	if err = cmp.Or(endReports(), err); err == nil {
 		err = c.sealCheck(checks)
 	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {
 		err = s.blameMerge(c.branch.MergedUnder(first.ofRule), failed)
@@ -112,6 +124,7 @@ func (s *session) checkAndSubmit(before *session, checks *checking, staged func(
 	if err == nil && len(checks.due) > 0 {
 		err = s.checkAndSubmit(c, checks, staged)
 	} else if err == nil {
+		s.rider.Passed(c.ctx, c.branch)
 		err = c.submit(staged)
 	}
 	conflict, lost := errors.AsType[*branch.Conflict](c.because(err))
@@ -123,6 +136,13 @@ func (s *session) checkAndSubmit(before *session, checks *checking, staged func(
 		return &branch.Conflict{Stale: stale}
 	}
 	s.leaveSlot()
+	// The next attempt may hold what it reads, so it begins only at its turn.
+	if s.rider.Lost(c.branch); !s.lastAttempt() {
+		c.watch.pause()
+		if err := s.awaitTurn(); err != nil {
+			return err
+		}
+	}
 	s.remember(s.branch, nil)
 	s.watch.restart()
 	c.effects = s.effects // the work is finished, and is kept if this was the last attempt
@@ -159,6 +179,7 @@ func (s *session) resumeAfterCheck() error {
 		return s.rerun(fmt.Sprintf("%q has changed as well", stale[0].Path))
 	default:
 		s.repairs++
+		s.leaveTrain()
 		return s.repairWithCommand(stale)
 	}
 }

@@ -30,7 +30,7 @@ var unsaved = map[string]string{
 		Run.extendedLimit Run.ordinal family.logged origin.once origin.current`,
 	"the branch has it": `session.branch session.repository start.repository record.mailboxes`,
 	"Open.pack adds it": `Run.Output Run.carried session.watch start.scratch origin.scratchTimes`,
-	"the next commit, or the run's end, works it out": `Run.requiredCheck Run.matchedAt Run.fork Run.end Run.commitUs
+	"the next commit, or the run's end, works it out": `Run.requiredCheck Run.matchedAt Run.fork Run.rider Run.end Run.commitUs
 		session.checkedUnder session.effects`,
 	"it is only a check's": `session.checked session.checkout session.unanswered session.imposed session.earlierTally`,
 	"no branch that can move has it": `Run.chunks Run.leftSerial Run.appliedReadAt Run.interruption Run.result Run.inheritedMessage

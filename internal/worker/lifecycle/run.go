@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/rider"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -70,7 +71,8 @@ type Run struct {
 	result   bytes.Buffer
 	end      *over // set once the run has its receipt
 	commitUs uint64
-	borrowed int64 // from the worker's memory
+	rider    *rider.Rider // set once it has checks to take turns at
+	borrowed int64        // from the worker's memory
 	// The message of the run whose changes this one applies.
 	inheritedMessage string
 	// A built-in agent has changed a file whose rule has a check.

@@ -156,7 +156,7 @@ func (s *session) enterSlot() (version uint64, err error) {
 	}
 	entered := s.reportWait()
 	if err = s.awaitShard(); err == nil {
-		s.leave, err = s.machine.Enter(s.ctx, attempt.holds())
+		s.leave, err = s.machine.Enter(s.ctx, attempt.holds() || s.rider.HasTurn())
 	}
 	if entered(); err != nil {
 		return 0, err

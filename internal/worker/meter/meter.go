@@ -58,6 +58,10 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 			s.admission.Leave() // a run that reserves before its first attempt still has the place that it started with
 		}
 		defer s.admission.Waiting()()
+	case *pb.Request_Check:
+		if request.GetCheck().GetTurn().GetStep() == pb.Turn_WAITS {
+			defer s.admission.Waiting()()
+		}
 	case *pb.Request_Reserve:
 		s.admission.Reserved()
 		defer s.admission.Waiting()()

@@ -1,0 +1,46 @@
+package lifecycle
+
+import (
+	"context"
+
+	"github.com/branchyard/branchyard/internal/worker/rider"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Turns
+//
+// A run is in its tenant's train from when its work is sealed until it ends, or its agent has work again. It waits
+// with no slot and with its clock stopped. See package train.
+
+// takeTurn returns once some checks may start, with a slot for them.
+func (s *session) takeTurn(checks []check) error {
+	if s.rider == nil && s.optimized() {
+		s.rider = newRider(s.Run)
+	}
+	s.rider.Board(s.branch, checks[len(checks)-1].argv)
+	if err := s.awaitTurn(); err != nil || s.leave != nil {
+		return err
+	}
+	return s.reenterSlot()
+}
+
+func (s *session) awaitTurn() error {
+	defer s.watch.pause()()
+	return s.rider.Await(s.ctx, s.leaveSlot)
+}
+
+func (s *session) leaveTrain() {
+	if s.end == nil {
+		s.rider.Leave(s.Run.ctx)
+	}
+}
+
+func newRider(r *Run) *rider.Rider {
+	return &rider.Rider{Clock: r.host.Clock, Call: func(ctx context.Context, turn *pb.Turn) (*pb.Response, error) {
+		request := &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Turn: turn}}}
+		if turn.Step == pb.Turn_WAITS {
+			return r.wait(ctx, request)
+		}
+		return r.call(ctx, request)
+	}}
+}
