@@ -85,8 +85,9 @@ A story lines up faults that chance would not, while the random ones go on. The 
 | 12 | One zone of three is lost under load. Its stores never return, and every shard must get three replicas again |
 | 13 | Runs take snapshots, and others start from those and race them. Some are queued. Some are open branches that move between workers, at random or on SIGTERM |
 | 14 | Campaigns grow, and are paused, cancelled, retried and backed up. Their gateway is paused until another schedules them, and then returns. A tenth of the other seeds have campaigns too |
-| 15, 17 | Tools race in one small tree, with searches, checks and each way of going on after a conflict |
+| 15, 18 | Tools race in one small tree, with searches, checks and each way of going on after a conflict |
 | 16 | The same, while the workers have two sandboxes each and reach no replica of one shard |
+| 17 | A burst of tools [takes turns](the-train.md) at a required check. Some fail, hang or are killed. The leader or a worker is lost, and the policy or the tenant's settings change |
 
 ## The planted bugs
 
