@@ -69,8 +69,10 @@ func (s *session) tryToLand(staged func()) error {
 			return s.submit(staged)
 		}
 		s.setAside()
-		if err := s.takeTurn(checks); err != nil {
+		if ready, err := s.takeTurn(checks); err != nil {
 			return err
+		} else if !ready {
+			continue
 		}
 		switch err := s.checkAndSubmit(s, &checking{due: checks, tallies: map[checkID]branch.Tally{}}, staged); {
 		case errors.Is(err, rider.ErrTooSoon):

@@ -12,16 +12,16 @@ import (
 // A run is in its tenant's train from when its work is sealed until it ends, or its agent has work again. It waits
 // with no slot and with its clock stopped. See package train.
 
-// takeTurn returns once some checks may start, with a slot for them.
-func (s *session) takeTurn(checks []check) error {
+// takeTurn reports whether some checks may start. If not, it has waited, and they must be listed again.
+func (s *session) takeTurn(checks []check) (ready bool, err error) {
 	if s.rider == nil && s.optimized() {
 		s.rider = newRider(s.Run)
 	}
 	s.rider.Board(s.branch, checks[len(checks)-1].argv)
 	if err := s.awaitTurn(); err != nil || s.leave != nil {
-		return err
+		return true, err
 	}
-	return s.reenterSlot()
+	return false, s.reenterSlot()
 }
 
 func (s *session) awaitTurn() error {
