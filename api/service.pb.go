@@ -3540,7 +3540,7 @@ type ReplayRequest struct {
 	// Send first what git must know before it stores a version's other files: changes to the context keys that
 	// start with "git-import/" or "git-submodule/", and to files named ".gitattributes".
 	ForGit bool `protobuf:"varint,3,opt,name=for_git,json=forGit,proto3" json:"for_git,omitempty"`
-	// The caller understands notes that hide paths behind hashes. Without this, such a note is an error.
+	// Only a gateway of release 0.5 reads it, and without it refuses a note that hides paths behind hashes.
 	ReadsVeiledNotes bool `protobuf:"varint,4,opt,name=reads_veiled_notes,json=readsVeiledNotes,proto3" json:"reads_veiled_notes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -4688,8 +4688,6 @@ func (x *ConfigureRequest) GetFence() *Fence {
 	return nil
 }
 
-// ChangeTrustRequest is refused until every node can honour it. It is no part of ConfigureRequest, since a gateway of
-// release 0.3 would then pass over it and report success.
 type ChangeTrustRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *TrustChange           `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`

@@ -266,11 +266,11 @@ type Node struct {
 	Joined bool `protobuf:"varint,30,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Of its certificate.
 	Generation uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
-	// It is of release 0.4 or later.
+	// Always set, since a leader of release 0.5 registers no node without it.
 	KnowsTrust bool `protobuf:"varint,32,opt,name=knows_trust,json=knowsTrust,proto3" json:"knows_trust,omitempty"`
 	// It has been told to stop. The leader sets it, so that the next leader knows too.
 	Stopping bool `protobuf:"varint,33,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	// See package upgrade. Release 0.4 does not set it.
+	// See package upgrade. It is 0 before release 0.5.
 	Release uint32 `protobuf:"varint,34,opt,name=release,proto3" json:"release,omitempty"`
 	// The version of a store that has followed another log. The leader sets it, so that the next leader knows too.
 	ForeignVersion *uint64 `protobuf:"varint,45,opt,name=foreign_version,json=foreignVersion,proto3,oneof" json:"foreign_version,omitempty"`

@@ -782,8 +782,6 @@ type Began struct {
 	Token     bool                   `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// The attempt keeps edits made on earlier forks, so what they need stays remembered.
 	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
-	// Older logs have this. It meant nothing to the sequencer once the attempt had begun.
-	Defers bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
 	// See Start.
 	HoldsWrites bool `protobuf:"varint,7,opt,name=holds_writes,json=holdsWrites,proto3" json:"holds_writes,omitempty"`
 	ByAge       bool `protobuf:"varint,30,opt,name=by_age,json=byAge,proto3" json:"by_age,omitempty"`
@@ -856,13 +854,6 @@ func (x *Began) GetToken() bool {
 func (x *Began) GetRepair() bool {
 	if x != nil {
 		return x.Repair
-	}
-	return false
-}
-
-func (x *Began) GetDefers() bool {
-	if x != nil {
-		return x.Defers
 	}
 	return false
 }
@@ -1936,18 +1927,17 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\baccepted\x18\x02 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\"X\n" +
 	"\aAborted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\xab\x02\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\x99\x02\n" +
 	"\x05Began\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\bR\x05token\x12\x16\n" +
-	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x16\n" +
-	"\x06defers\x18\x06 \x01(\bR\x06defers\x12!\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\x12!\n" +
 	"\fholds_writes\x18\a \x01(\bR\vholdsWrites\x12\x15\n" +
 	"\x06by_age\x18\x1e \x01(\bR\x05byAge\x12+\n" +
 	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\x12%\n" +
-	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptions\"\xa3\x01\n" +
+	"\rinterruptions\x18\xa0\x01 \x01(\rR\rinterruptionsJ\x04\b\x06\x10\a\"\xa3\x01\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +

@@ -299,7 +299,6 @@ func (m *Began) CloneVT() *Began {
 	r.Reserving = m.Reserving
 	r.Token = m.Token
 	r.Repair = m.Repair
-	r.Defers = m.Defers
 	r.HoldsWrites = m.HoldsWrites
 	r.ByAge = m.ByAge
 	r.SurvivesOverride = m.SurvivesOverride
@@ -1260,9 +1259,6 @@ func (this *Began) EqualVT(that *Began) bool {
 		return false
 	}
 	if this.Repair != that.Repair {
-		return false
-	}
-	if this.Defers != that.Defers {
 		return false
 	}
 	if this.HoldsWrites != that.HoldsWrites {
@@ -2730,16 +2726,6 @@ func (m *Began) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Defers {
-		i--
-		if m.Defers {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Repair {
 		i--
 		if m.Repair {
@@ -4133,9 +4119,6 @@ func (m *Began) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Repair {
-		n += 2
-	}
-	if m.Defers {
 		n += 2
 	}
 	if m.HoldsWrites {
@@ -6294,26 +6277,6 @@ func (m *Began) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Defers", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Defers = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldsWrites", wireType)
@@ -10813,26 +10776,6 @@ func (m *Began) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Defers", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Defers = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldsWrites", wireType)

@@ -35,8 +35,6 @@ type CampaignHeader struct {
 	CancelledBelow uint32 `protobuf:"varint,4,opt,name=cancelled_below,json=cancelledBelow,proto3" json:"cancelled_below,omitempty"`
 	// The fence id of the last pause, resume, cancel or retry.
 	ControlId string `protobuf:"bytes,5,opt,name=control_id,json=controlId,proto3" json:"control_id,omitempty"`
-	// Only release 0.4 uses it.
-	ControlIndex uint64 `protobuf:"varint,6,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
 	// The runs with lower numbers may have started in a cluster from whose backup this one was restored.
 	RestoredBelow uint32 `protobuf:"varint,7,opt,name=restored_below,json=restoredBelow,proto3" json:"restored_below,omitempty"`
 	// Hashes of the values that control_id had before, oldest first.
@@ -110,13 +108,6 @@ func (x *CampaignHeader) GetControlId() string {
 		return x.ControlId
 	}
 	return ""
-}
-
-func (x *CampaignHeader) GetControlIndex() uint64 {
-	if x != nil {
-		return x.ControlIndex
-	}
-	return 0
 }
 
 func (x *CampaignHeader) GetRestoredBelow() uint32 {
@@ -904,19 +895,18 @@ var File_branchyard_cluster_queue_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xeb\x02\n" +
+	"\x1ebranchyard/cluster/queue.proto\x12\x12branchyard.cluster\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xcc\x02\n" +
 	"\x0eCampaignHeader\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.branchyard.v1.CampaignR\x06status\x12\x18\n" +
 	"\abatches\x18\x02 \x01(\rR\abatches\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12'\n" +
 	"\x0fcancelled_below\x18\x04 \x01(\rR\x0ecancelledBelow\x12\x1d\n" +
 	"\n" +
-	"control_id\x18\x05 \x01(\tR\tcontrolId\x12#\n" +
-	"\rcontrol_index\x18\x06 \x01(\x04R\fcontrolIndex\x12%\n" +
+	"control_id\x18\x05 \x01(\tR\tcontrolId\x12%\n" +
 	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\x12)\n" +
 	"\x10earlier_controls\x18\x14 \x03(\x06R\x0fearlierControls\x12&\n" +
 	"\fheld_version\x18\x15 \x01(\x04H\x00R\vheldVersion\x88\x01\x01B\x0f\n" +
-	"\r_held_version\"\x91\x01\n" +
+	"\r_held_versionJ\x04\b\x06\x10\a\"\x91\x01\n" +
 	"\n" +
 	"QueueIndex\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12!\n" +

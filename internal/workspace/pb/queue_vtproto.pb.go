@@ -31,7 +31,6 @@ func (m *CampaignHeader) CloneVT() *CampaignHeader {
 	r.Paused = m.Paused
 	r.CancelledBelow = m.CancelledBelow
 	r.ControlId = m.ControlId
-	r.ControlIndex = m.ControlIndex
 	r.RestoredBelow = m.RestoredBelow
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Campaign }); ok {
@@ -458,9 +457,6 @@ func (this *CampaignHeader) EqualVT(that *CampaignHeader) bool {
 		return false
 	}
 	if this.ControlId != that.ControlId {
-		return false
-	}
-	if this.ControlIndex != that.ControlIndex {
 		return false
 	}
 	if this.RestoredBelow != that.RestoredBelow {
@@ -1114,11 +1110,6 @@ func (m *CampaignHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredBelow))
 		i--
 		dAtA[i] = 0x38
-	}
-	if m.ControlIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlIndex))
-		i--
-		dAtA[i] = 0x30
 	}
 	if len(m.ControlId) > 0 {
 		i -= len(m.ControlId)
@@ -2147,9 +2138,6 @@ func (m *CampaignHeader) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ControlIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControlIndex))
-	}
 	if m.RestoredBelow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredBelow))
 	}
@@ -2730,25 +2718,6 @@ func (m *CampaignHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ControlId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ControlIndex", wireType)
-			}
-			m.ControlIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ControlIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBelow", wireType)
@@ -5002,25 +4971,6 @@ func (m *CampaignHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ControlId = stringValue
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ControlIndex", wireType)
-			}
-			m.ControlIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ControlIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBelow", wireType)

@@ -1659,7 +1659,7 @@ type Check struct {
 	OwnMailboxes []string `protobuf:"bytes,3,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	// The attempt is waiting for a sandbox, which uses none of its time.
 	LacksSandbox bool `protobuf:"varint,60,opt,name=lacks_sandbox,json=lacksSandbox,proto3" json:"lacks_sandbox,omitempty"`
-	// The call checks nothing, and is answered with a start. A leader of release 0.3 gives none.
+	// The call checks nothing, and is answered with a start.
 	Amend *Amend `protobuf:"bytes,130,opt,name=amend,proto3" json:"amend,omitempty"`
 	// The call checks nothing, and speaks to the tenant's train. A leader of release 0.5 ignores it, so every turn comes at once.
 	Turn          *Turn `protobuf:"bytes,270,opt,name=turn,proto3" json:"turn,omitempty"`
@@ -1938,11 +1938,9 @@ type Move struct {
 	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Rises with each try at moving the run.
 	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// The snapshot from which it goes on, if it leaves a worker of release 0.4.
-	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The worker that is left stages no body with a higher ordinal.
 	Ordinal uint32 `protobuf:"varint,4,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
-	// A move that has this has nothing else, so a worker of release 0.4 cannot take it.
+	// A move that has this has nothing else.
 	Offer *MoveOffer `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
 	// The size of its MovingRun.
 	StateBytes    int64 `protobuf:"varint,6,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
@@ -1992,13 +1990,6 @@ func (x *Move) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
-}
-
-func (x *Move) GetSnapshot() string {
-	if x != nil {
-		return x.Snapshot
-	}
-	return ""
 }
 
 func (x *Move) GetOrdinal() uint32 {
@@ -3905,15 +3896,14 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\vexplored_at\x18\x14 \x01(\x04H\x01R\n" +
 	"exploredAt\x88\x01\x01B\x11\n" +
 	"\x0f_pinned_versionB\x0e\n" +
-	"\f_explored_at\"\xe1\x01\n" +
+	"\f_explored_at\"\xcb\x01\n" +
 	"\x04Move\x125\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x18\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x18\n" +
 	"\aordinal\x18\x04 \x01(\rR\aordinal\x123\n" +
 	"\x05offer\x18\x05 \x01(\v2\x1d.branchyard.cluster.MoveOfferR\x05offer\x12\x1f\n" +
 	"\vstate_bytes\x18\x06 \x01(\x03R\n" +
-	"stateBytes\"M\n" +
+	"stateBytesJ\x04\b\x03\x10\x04\"M\n" +
 	"\tMoveOffer\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
