@@ -180,7 +180,7 @@ func (s heldStory) judge(o heldOutcome) string {
 		return ""
 	case (o.UsedOld || o.Refused) && !told:
 		return "it committed on an old file untold"
-	case o.SplitLock && s.Move != "restart" && (s.Branch == "plain" || !strings.Contains(o.heard, "only the old file locked")):
+	case o.SplitLock && (s.Branch == "plain" || s.Move == "restart" || !strings.Contains(o.heard, "only the old file locked")):
 		return "two programs held one lock"
 	case o.Wrote && !told && s.After == "use" && !strings.Contains(o.landed.stdout, myRecord):
 		return "a write vanished untold"

@@ -197,6 +197,9 @@ func (b *Branch) dropShown() error {
 // dropBlind drops the writes to files and context keys whose change nobody has been told of. They rest on the stale read.
 func (r *rebase) dropBlind() error {
 	for _, item := range r.owedChanges() {
+		if !r.isUntold(item.Path) {
+			continue
+		}
 		if e := r.paths[pathOf(item.Path)]; e != nil && r.written[item.Path] {
 			r.dependents = append(r.dependents, dependent{e, 1 + item.Version})
 		}

@@ -48,6 +48,7 @@ func (b *Branch) saveSession(saved *pb.SavedBranch) {
 		if d.reported != nil {
 			saved.Debts[i].Reported = withoutContent(d.reported)
 		}
+		saved.Debts[i].UntoldUse, saved.Debts[i].UseReported = slices.Contains(b.old.untold, d), d.useReported
 	}
 }
 
@@ -55,7 +56,9 @@ func (b *Branch) loadSession(saved *pb.SavedBranch) error {
 	b.options.Version, b.refreshes = saved.Origin, saved.Refreshes
 	b.looks, b.untold, b.looked, b.droppedBy = saved.Looks, b.untold && !saved.Told, setOf(saved.Looked), saved.DroppedBy
 	for i, d := range b.forgotten {
-		d.reported = saved.Debts[i].Reported
+		if d.reported = saved.Debts[i].Reported; saved.Debts[i].UntoldUse {
+			d.ofOld, d.useReported, d.silent, b.old.untold = true, saved.Debts[i].UseReported, false, append(b.old.untold, d)
+		}
 	}
 	if saved.Policy != nil && *saved.Policy != b.pinned.PolicyText { // its read of that is stale, as it was before it moved
 		b.pinned = NewSettings(&pb.Config{Policy: *saved.Policy})

@@ -41,6 +41,8 @@ type OldFile struct {
 	seen uint64
 	// cutOff says that its holders must lose it, though the path may have the same bytes yet.
 	cutOff bool
+	// lockReported says that the move's own report tells of the locks that stay on it.
+	lockReported bool
 	// Only the first read and the first write are told of. The kernel hides later reads, and a program that went on
 	// writing would keep the branch from ever committing.
 	wasRead, wasWritten bool
@@ -67,12 +69,14 @@ func (o *oldFiles) leave(b *Branch, e *entry, seen uint64) {
 	o.left[e.path] = &OldFile{handle: Handle{b, f, e.path}, info: b.fileInfo(f), base: e.base, changed: e.changed, seen: seen}
 }
 
-// changeTo says what a path's holders would find there, if it went from one committed file to another.
-func changeTo(now, base *pb.Entry, changed bool, rule merge.Rule) hold.Change {
+// changeTo says what a path's holders would find there, if it went from one committed file, which it had at seen, to another.
+func changeTo(b *Branch, path string, now, base *pb.Entry, seen uint64, changed bool) hold.Change {
 	switch {
 	case now.GetKind() != pb.Entry_FILE:
 		return hold.Removed
-	case rule.Kind != merge.Append || base.GetKind() != pb.Entry_FILE || now.BaseVersion != base.BaseVersion || now.Mode != base.Mode:
+	case b.guess(path).Rule.Kind != merge.Append || base.GetKind() != pb.Entry_FILE || now.BaseVersion != base.BaseVersion || now.Mode != base.Mode:
+		return hold.Replaced
+	case now.Version != base.Version && b.world.Settings().PolicyVersion > seen: // another rule may have let an edit in
 		return hold.Replaced
 	case changed:
 		return hold.Interleaved
@@ -99,13 +103,16 @@ func (f FS) TakeOld(path string, useOf func() hold.Use) *OldFile {
 	old, e := b.old.offered[path], b.paths[path]
 	if e != nil && e.isFile() && !old.cutOff {
 		same := !old.changed && !e.changed && e.base.Version == old.base.Version && use&hold.Unknown == 0
-		change := changeTo(e.base, old.base, old.changed || e.changed, b.guess(path).Rule)
+		change := changeTo(b, path, e.base, old.base, old.seen, old.changed || e.changed)
 		if same || use.IsLog(min(change, hold.Replaced)) { // the file there may be the branch's own
 			return nil
 		}
 	}
 	delete(b.old.offered, path)
 	b.old.kept.Add(1)
+	if use&hold.Locks != 0 { // no later call would show that the lock has stopped keeping anyone out
+		old.owe(&old.lockReported, lockNote(path))
+	}
 	return old
 }
 
@@ -129,7 +136,17 @@ func (o *OldFile) ReadAt(p []byte, offset int64) (int, error) {
 	})
 }
 
-func (o *OldFile) noteRead() { o.owe(&o.wasRead, "has read its old bytes") }
+func (o *OldFile) noteRead() {
+	o.owe(&o.wasRead, useNote(o.handle.path, "has read its old bytes"))
+}
+
+func useNote(path, what string) string {
+	return fmt.Sprintf(agent.HolderNote+"opened %s before it changed %s\n", agent.QuoteName(path), what)
+}
+
+func lockNote(path string) string {
+	return fmt.Sprintf(agent.HolderNote+"locked %s before it changed has only the old file locked\n", agent.QuoteName(path))
+}
 
 // WriteAt fails.
 func (o *OldFile) WriteAt([]byte, int64) error { return o.Refuse() }
@@ -140,7 +157,7 @@ func (o *OldFile) Truncate(int64) error { return o.Refuse() }
 // Refuse returns the error for any change to the file.
 func (o *OldFile) Refuse() error {
 	return o.handle.branch.do(nil, "write", o.handle.path, func() error {
-		o.owe(&o.wasWritten, "has tried to write to it, which fails until it opens the file again")
+		o.owe(&o.wasWritten, useNote(o.handle.path, "has tried to write to it, which fails until it opens the file again"))
 		return syscall.ESTALE
 	})
 }
@@ -152,23 +169,31 @@ func (o *OldFile) Close() {
 }
 
 // owe makes the path stale again, until a program has been told why.
-func (o *OldFile) owe(once *bool, what string) {
+func (o *OldFile) owe(once *bool, note string) {
 	if *once {
 		return
 	}
 	*once = true
 	b, path := o.handle.branch, o.handle.path
-	at := slices.IndexFunc(b.old.untold, func(d *debt) bool { return d.Path == NameOfPath(path) })
-	if at < 0 {
-		at, b.old.untold = len(b.old.untold), append(b.old.untold, &debt{Stale: agent.Stale{Path: NameOfPath(path)}, ofOld: true})
-		b.oweUntold(b.old.untold[at])
+	d := b.old.debtOf(NameOfPath(path))
+	if d == nil {
+		d = &debt{Stale: agent.Stale{Path: NameOfPath(path)}, ofOld: true}
+		b.old.untold = append(b.old.untold, d)
+		b.old.oweAgain(&b.debts)
 	}
 	b.since, b.old.used = min(b.since, o.seen), append(b.old.used, o)
-	d := b.old.untold[at]
 	if e := b.paths[path]; e != nil {
 		d.Version = e.base.GetVersion()
 	}
-	d.Diff += fmt.Sprintf(agent.HolderNote+"opened %s before it changed %s\n", agent.QuoteName(path), what)
+	d.Diff, d.useReported = d.Diff+note, false
+}
+
+// debtOf returns the untold debt for the use of a name's old file, or nil. No read pays for that name meanwhile.
+func (o *oldFiles) debtOf(name string) *debt {
+	if at := slices.IndexFunc(o.untold, func(d *debt) bool { return d.Path == name }); at >= 0 {
+		return o.untold[at]
+	}
+	return nil
 }
 
 // rewritten reports whether the branch has written the path of a debt, if only with the bytes that were there.
@@ -177,17 +202,25 @@ func (d *debt) rewritten(b *Branch) bool {
 	return d.Dropped || e != nil && e.changed
 }
 
-// told notes that a program has heard of every use. One that made a path's new bytes from its old ones may well
-// do so again, so that file's next read is told of too.
+// reported notes that every use so far is in a report.
+func (o *oldFiles) reported() {
+	for _, d := range o.untold {
+		d.useReported = true
+	}
+}
+
+// told notes that a program has the last report. Others may have used old files while that was on its way.
+// One that made a path's new bytes from its old ones may well do so again, so that file's next read is told of too.
 func (o *oldFiles) told(b *Branch) {
-	for _, old := range o.used {
-		path := NameOfPath(old.handle.path)
-		if slices.ContainsFunc(o.untold, func(d *debt) bool { return d.Path == path && d.rewritten(b) }) {
+	o.used = slices.DeleteFunc(o.used, func(old *OldFile) bool {
+		d := o.debtOf(NameOfPath(old.handle.path))
+		if d.useReported && d.rewritten(b) {
 			old.wasRead = false
 			old.watchedAgain.Store(true)
 		}
-	}
-	o.untold, o.used = nil, nil
+		return d.useReported
+	})
+	o.untold = slices.DeleteFunc(o.untold, func(d *debt) bool { return d.useReported })
 }
 
 // WatchedAgain reports, once, that the mirror must drop its copy of the file.
@@ -197,8 +230,12 @@ func (o *OldFile) WatchedAgain() bool { return o.watchedAgain.Swap(false) }
 func (o *oldFiles) oweAgain(all *debts) {
 	for _, d := range o.untold {
 		if !slices.Contains(all.forgotten, d) {
-			all.oweUntold(d)
+			all.forgotten = append(all.forgotten, d)
 		}
+		if all.owed == nil {
+			all.owed = map[string]bool{}
+		}
+		all.owed[d.Path] = true
 	}
 }
 

@@ -41,21 +41,14 @@ type debt struct {
 	// A silent debt is about nothing that the agent was shown, or that changed.
 	silent bool
 	// ofOld says that a program has used the file that a move took from the path.
-	ofOld bool
+	// useReported says that the last report has every such use.
+	ofOld, useReported bool
 	// note is yet to be added to the diff.
 	note string
 	// reported is what a repair found at the path.
 	reported *pb.Entry
 	// Each reread records a read at the branch's version, and returns a diff from what the agent saw.
 	rereads []func(*differ) (string, error)
-}
-
-// oweUntold adds a debt that no move has found.
-func (all *debts) oweUntold(d *debt) {
-	if all.owed == nil {
-		all.owed = map[string]bool{}
-	}
-	all.forgotten, all.owed[d.Path], all.untold, all.looked = append(all.forgotten, d), true, true, nil
 }
 
 func (b *Branch) owes(item *debt) bool {
@@ -88,7 +81,7 @@ func (b *Branch) dropPaid(wanted func(*debt) bool) {
 
 // What lay in a directory cannot be read once that is gone, so seeing that it is gone pays for it.
 func (b *Branch) isOwed(name string) bool {
-	return b.owed[name] && (namesValue(name) || !b.seenGone(keys.Parent(pathOf(name))))
+	return b.owed[name] && (namesValue(name) || b.old.debtOf(name) != nil || !b.seenGone(keys.Parent(pathOf(name))))
 }
 
 // seenGone reports whether the agent has been shown that there is no directory at a path.
@@ -165,20 +158,26 @@ func (b *Branch) Untold() (stale []agent.Stale, err error) {
 		}
 		return b.rebaseInPlace(func(r *rebase) error {
 			for _, item := range b.owedChanges() {
-				if d := r.byName[item.Path]; d != nil {
+				if d := r.byName[item.Path]; d != nil && b.untold {
 					if err := r.dropValues(d, anyChange); err != nil {
 						return err
 					}
 				}
 			}
 			stale = b.owedChanges()
+			b.old.reported()
 			return nil
 		})
 	})
 	return stale, err
 }
 
-func (b *Branch) hasUntold() bool { return b.untold && slices.ContainsFunc(b.forgotten, b.owes) }
+func (b *Branch) hasUntold() bool {
+	return len(b.old.untold) > 0 || b.untold && slices.ContainsFunc(b.forgotten, b.owes)
+}
+
+// isUntold reports whether no read may pay for a name yet.
+func (b *Branch) isUntold(name string) bool { return b.untold || b.old.debtOf(name) != nil }
 
 // Told says that a program has the report of the debts, so that its reads pay for them from now on.
 func (b *Branch) Told() {
@@ -219,7 +218,7 @@ func (b *Branch) changeDebts(needed func() bool, body func() error) (err error) 
 
 // pay notes that a name has been read.
 func (b *Branch) pay(name string) {
-	if b.looks++; !b.untold {
+	if b.looks++; !b.isUntold(name) {
 		delete(b.owed, name)
 	}
 }

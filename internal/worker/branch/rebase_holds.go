@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/hold"
 )
 
@@ -81,7 +80,7 @@ func (r *rebase) findUnfinished() (u unfinished) {
 	for _, path := range paths {
 		e, c, use, change := r.paths[path], replaced[path], holds[path].Use(), hold.Removed
 		if c == r.files[path] {
-			change = changeTo(c.after.stored, e.base, e.changed, r.guess(path).Rule)
+			change = changeTo(r.Branch, path, c.after.stored, e.base, r.seen, e.changed)
 		}
 		running := use != 0 && e.base.GetMode()&0o111 != 0 && !use.IsLog(change)
 		if canRunAgain && (use.CutOff(change) || running) {
@@ -99,7 +98,9 @@ func (r *rebase) findUnfinished() (u unfinished) {
 	for _, path := range slices.Sorted(maps.Keys(holds)) {
 		for _, h := range holds[path] {
 			if e, at := r.paths[path], updaters[h.Process]; e != nil && at != 0 && h.Use.Updates() && r.files[path] == nil {
-				u.beside = append(u.beside, dependent{e, at})
+				if u.beside = append(u.beside, dependent{e, at}); holds[path].Use()&hold.Locks != 0 {
+					u.locked = append(u.locked, dependent{e, at})
+				}
 			}
 		}
 	}
@@ -125,7 +126,9 @@ func (r *rebase) dropUnfinished(u unfinished) error {
 // tellOfLocks follows move. No later call would show that a lock has stopped keeping anyone out.
 func (r *rebase) tellOfLocks(u unfinished) {
 	for _, d := range u.locked {
-		r.owe(d.name(), d.changedAt).note = fmt.Sprintf(
-			agent.HolderNote+"locked %s before it changed has only the old file locked\n", agent.QuoteName(d.path))
+		r.owe(d.name(), d.changedAt).note = lockNote(d.path)
+		if old := r.old.left[d.path]; old != nil {
+			old.lockReported = true
+		}
 	}
 }

@@ -143,6 +143,7 @@ func (b *Branch) refreshOnce(mayDrop bool) ([]agent.Stale, error) {
 	r.tellOfLocks(held)
 	b.obeyNewIgnores()
 	stale, err := b.payDebts()
+	b.old.reported()
 	b.old.told(b)
 	return stale, b.stored(err)
 }

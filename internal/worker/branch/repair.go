@@ -124,5 +124,6 @@ func (r *rebase) describe() (stale []agent.Stale, err error) {
 		item.Diff += d.note
 		stale = append(stale, item)
 	}
+	r.old.reported()
 	return stale, nil
 }

@@ -305,7 +305,10 @@ func (k socket) SubmitOrRestart() (bool, error) {
 			return false, s.rerun(usedOldFile)
 		}
 		s.repairs++
-		return true, s.restart()
+		if err := s.restart(); err != nil || s.branch.UsedOld() == nil {
+			return true, err
+		}
+		return false, s.rerun(usedOldFile) // as when a lock has stayed on one
 	})
 }
 

@@ -11,12 +11,15 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/hold"
 )
 
-// Holds returns the descriptors and mappings of the files under a folder, by inode number. It is for use during a
+// Holds returns the descriptors and mappings of the files of the mount at a folder, by inode number. It is for use during a
 // pause, and makes no request of their file system. Unless all is set, there may be more.
 func (n *Namespace) Holds(folder string) (byInode map[uint64]hold.Holds, all bool) {
 	defer n.chargeThread()()
 	s := holdScan{prefix: folder + "/", byInode: map[uint64]hold.Holds{}}
 	proc := fmt.Sprintf("/proc/%d/root/proc", n.init)
+	if s.mount = mountAt(s.read(proc+"/1/mountinfo"), folder); s.mount == "" {
+		return nil, false
+	}
 	for _, pid := range s.numbers(proc) {
 		if pid != 1 {
 			s.process(fmt.Sprintf("%s/%d/task", proc, pid), pid)
@@ -37,6 +40,7 @@ func (n *Namespace) chargeThread() (end func()) {
 
 type holdScan struct {
 	prefix  string
+	mount   string
 	byInode map[uint64]hold.Holds
 	missed  bool
 }
@@ -82,19 +86,26 @@ func (s *holdScan) mappings(lines string, pid int) {
 	}
 }
 
+// descriptors reads only fdinfo. If a process is not dumpable, as key agents and some servers are not, only root may list its fd.
 func (s *holdScan) descriptors(thread string, pid int) {
-	for _, fd := range s.numbers(thread + "/fd") {
-		target, err := os.Readlink(fmt.Sprint(thread, "/fd/", fd))
-		if s.note(err); !strings.HasPrefix(target, s.prefix) && !strings.HasPrefix(target, "socket:") {
-			continue
-		}
+	for _, fd := range s.numbers(thread + "/fdinfo") {
 		info := s.read(fmt.Sprint(thread, "/fdinfo/", fd))
-		if strings.HasPrefix(target, s.prefix) {
+		if field(info, "mnt_id") == s.mount {
 			s.add(field(info, "ino"), pid, useOf(info))
 		} else if queued := field(info, "scm_fds"); queued != "" && queued != "0" { // descriptors that nobody has received
 			s.missed = true
 		}
 	}
+}
+
+// mountAt returns the id of the last mount at a folder.
+func mountAt(mountinfo, folder string) (id string) {
+	for line := range strings.Lines(mountinfo) {
+		if fields := strings.Fields(line); fields[4] == folder { // id, parent, device, root, folder
+			id = fields[0]
+		}
+	}
+	return id
 }
 
 func (s *holdScan) add(inode string, pid int, use hold.Use) {
