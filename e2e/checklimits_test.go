@@ -55,6 +55,7 @@ func TestACheckThatUsesUpItsOpenFilesFails(t *testing.T) {
 
 // Each of these takes the kernel's refusal in its stride, and leaves no trace of it.
 func TestACheckThatHidesARefusalFails(t *testing.T) {
+	t.Parallel()
 	const fill = "while True: os.write(%s, bytes(1 << 20))"
 	refusals := map[string]string{
 		"while True: os.open('/dev/null', 0)":                                                                                                          "open files",

@@ -80,6 +80,7 @@ func (c *cluster) assertNoRestart(nodes []nodeStatus) {
 }
 
 func TestFullDisksBringBackpressureUntilThereIsRoom(t *testing.T) {
+	t.Parallel()
 	for role, quota := range map[string]string{"sequencer": "disk", "store": "disk", "worker": api.QuotaWorkerDisk} {
 		t.Run(role, func(t *testing.T) {
 			c := up(t)
@@ -115,6 +116,7 @@ func TestAWorkerWhoseDiskHasJustFilledTakesNoRun(t *testing.T) {
 }
 
 func TestDisksStayFullThroughACrash(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"sequencer", "store"} {
 		t.Run(role, func(t *testing.T) {
 			c := up(t)
@@ -180,6 +182,7 @@ func (c *cluster) tamperWithSyncs(node nodeStatus, how string) (mend func()) {
 }
 
 func TestFailedAndSlowSyncsCostOnlyTime(t *testing.T) {
+	t.Parallel()
 	for name, how := range map[string]string{"failed": "error=EIO", "slow": "delay_enter=3s"} {
 		t.Run(name, func(t *testing.T) {
 			c := up(t)

@@ -66,6 +66,7 @@ func TestOnlyACheckThatRunsLetsAProjectMerge(t *testing.T) {
 }
 
 func TestRunsThatChangeAProjectTolerateNothingInIt(t *testing.T) {
+	t.Parallel()
 	for n, pair := range [][2]string{{narrow, update}, {update, narrow}, {narrow, update + describe}, {update + describe, narrow}} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			c := upWithProject(t, "readers = 'tolerate'\n")

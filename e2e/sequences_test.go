@@ -15,6 +15,7 @@ import (
 )
 
 func TestEveryNodeDiesAndOneLosesItsDisk(t *testing.T) {
+	t.Parallel()
 	for _, sequencers := range []string{"3", "5"} {
 		for _, disk := range []string{"old", "empty"} {
 			t.Run(sequencers+" sequencers, "+disk+" disk", func(t *testing.T) {
@@ -112,6 +113,7 @@ func TestUpAfterOtherProgramsTookEveryPort(t *testing.T) {
 
 // A commit is held at a step by pausing the nodes that the next step needs.
 func TestAWideCommitIsWholeWhoeverDiesAtAnyStep(t *testing.T) {
+	t.Parallel()
 	const files = 800
 	// stagedBy returns once a store has synced some bodies since release was called.
 	stagedBy := func(c *cluster, store nodeStatus, release func()) {
