@@ -21,7 +21,7 @@ It plays each seed twice, once with moves at random steps, and compares every an
 | release 0.5's code, before policies, mailboxes and typed edits were among the steps | 28 of 2,000 |
 | the one `save`, with the branch's count of looks and whether its debts had been told | 9 of 2,000. Those that were read differed only in a conflict's `change_digest`, which is a hint and is no longer compared |
 | adding those steps | 539 of 20,000. A typed edit had become a rewrite of the file, which conflicts more widely, and the branch had taken the new worker's policy |
-| carrying drafts, and the policy that was read | 43 of 20,000. Most were two diffs in turn in place of one, which is no longer compared |
+| carrying drafts, and the policy that was read | 43 of 20,000. Most were two diffs in turn in place of one, so only their net lines are compared |
 | that | 17 of 30,000 |
 | saving after each conflict on both sides, and reading no policy to load a draft | 0 of 40,000 |
 
@@ -36,4 +36,4 @@ A run that reads one file and commits makes 106 allocations on the toy cluster, 
 - **One phase in place of six flags.** From reading, they are not states of one thing: an agent may have refreshed and then be repaired by a command, and a reply may go unread in any of them. It was not built.
 - **The branch's own fields** are covered by the generator, and not by reflection. [One bug](bugs/move-counts-an-old-read-as-heard.md) lay between those and package `openbranch`, which the generator does not run.
 
-A branch that moves back to a worker of 0.5 loses what that release lost.
+A branch that moves back to a worker of 0.5 [loses no work](bugs/move-to-0.5-loses-what-it-cannot-carry.md), but its typed edits and counts are carried as that release carried them.

@@ -25,7 +25,7 @@ func (w *worker) takeUp(offer *pb.MoveOffer, ticket *admission.Ticket) (*pb.Exec
 	fetch := func(part pb.FetchMove_Part, offset int64) (*pb.FetchedMove, error) {
 		ctx, cancel := context.WithTimeout(w.serving, 2*movePatience)
 		defer cancel()
-		request := &pb.FetchMove{Worker: offer.Worker, Offer: offer.Id, Part: part, Offset: offset}
+		request := &pb.FetchMove{Worker: offer.Worker, Offer: offer.Id, Part: part, Offset: offset, TakesAll: true}
 		return workerapi.FetchMove.Call(ctx, w.node.Peers.To(offer.Address), request)
 	}
 	pieces := func(part pb.FetchMove_Part) lifecycle.Pieces {

@@ -450,6 +450,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A move emptied $HOME unannounced](move-silently-empties-home.md) | moves | fixed |
 | [A move lost the work that an open branch had set aside](move-loses-a-restarted-branchs-work.md) | moves | fixed |
 | [A move counted a read of old bytes as heard](move-counts-an-old-read-as-heard.md) | moves | fixed |
+| [A move to a worker of 0.5 lost set-aside work, and a use of an old file](move-to-0.5-loses-what-it-cannot-carry.md) | moves | fixed |
 | [A snapshot lost the files of a running command](snapshot-loses-files-of-a-running-command.md) | snapshots | fixed |
 | [A move ended a branch whose image had been removed](move-destroys-branch-of-removed-image.md) | moves | fixed |
 | [A move forgot the last refresh](move-forgets-the-last-refresh.md) | moves | fixed |

@@ -144,12 +144,17 @@ func (s *session) keep() error {
 	return err
 }
 
-// keepIfWhole is keep, unless the copy that the run holds has more of its work than the branch does.
-func (s *session) keepIfWhole() error {
+// holdsMoreThanBranch reports whether the run's copy of its work has more than the branch, whatever changes that has.
+func (s *session) holdsMoreThanBranch() bool {
 	halfRepaired := (s.repairedByCommand || s.misfit != nil) && !s.finished
 	onlyApplied := s.applying() != nil && s.misfit == nil
 	untouched := s.start.looks == s.branch.Looks() && !s.finished
-	if s.work != nil && (halfRepaired || onlyApplied || untouched || s.unheard.Load()) {
+	return s.work != nil && (halfRepaired || onlyApplied || untouched || s.unheard.Load())
+}
+
+// keepIfWhole is keep, unless the copy that the run holds has more of its work than the branch does.
+func (s *session) keepIfWhole() error {
+	if s.holdsMoreThanBranch() {
 		return nil
 	}
 	w, err := s.copyWork()

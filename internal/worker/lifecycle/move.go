@@ -56,13 +56,20 @@ type Parcel struct {
 	Scratch Pieces
 }
 
+// A Destination is the worker that has asked for a branch.
+type Destination struct {
+	Send func(*pb.Execute, *Parcel) error
+	// Release05 says that it would ignore the newer fields of a pb.MovingRun.
+	Release05 bool
+}
+
 // moveMemory is a share of its own, so that branches can leave a worker whose memory they have filled.
 func (r *Run) moveMemory() memorypool.Share { return r.host.Memory.For("(moving)") }
 
-// Move offers the branch to another worker through send. If it returns nil the run has moved, and ends here. Otherwise
+// Move offers the branch to another worker. If it returns nil the run has moved, and ends here. Otherwise
 // the caller resumes the sandbox. untold is a notice that the branch's caller has yet to hear.
 // During a commit, it may be called only through WhileCommitWaits.
-func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, *Parcel) error) (err error) {
+func (o *Open) Move(calls *pb.SavedCalls, untold string, to Destination) (err error) {
 	s := o.session
 	defer s.watch.pause()()
 	if err := o.quieten(); err != nil {
@@ -82,7 +89,7 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, 
 			s.Output.release()
 		}
 	}()
-	parcel, size, release, err := o.pack(calls, untold)
+	parcel, size, release, err := o.pack(calls, untold, to)
 	if err != nil {
 		return err
 	}
@@ -90,11 +97,11 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, 
 	move := &pb.Move{Attempt: s.currentAttempt(), Number: s.moves.Add(1), Ordinal: s.ordinal + spareOrdinals, StateBytes: size}
 	spec := s.spec.CloneVT()
 	spec.TimeoutMs = uint32(s.timeLimit().Milliseconds())
-	sending := send(&pb.Execute{
+	sending := to.Send(&pb.Execute{
 		Spec: spec, Move: move, Restart: true, Detach: true, LostWorker: s.host.Name,
 		ConfigEpoch: world{Run: s.Run}.Settings().Epoch,
 	}, parcel)
-	// Whatever send says, only the leader knows who has the run.
+	// Whatever Send says, only the leader knows who has the run.
 	err = s.amend(s.lease, &pb.Amend{ClosedMove: move.Number})
 	if _, ended := errors.AsType[*over](err); ended || errors.Is(err, errFenced) || s.lease.Err() != nil {
 		s.kill(errMoved)
@@ -104,14 +111,20 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, send func(*pb.Execute, 
 }
 
 // pack returns the paused branch, and the size of its state. That borrows memory until release is called.
-func (o *Open) pack(calls *pb.SavedCalls, untold string) (parcel *Parcel, size int64, release func(), err error) {
+func (o *Open) pack(calls *pb.SavedCalls, untold string, to Destination) (parcel *Parcel, size int64, release func(), err error) {
 	s := o.session
+	if to.Release05 && s.needsSetAside() {
+		return nil, 0, nil, errSetAside
+	}
 	output := &pb.SavedMove{}
 	s.Output.save(output)
 	const onTheirWay = 2 * PieceBytes
 	moving, release, lostFiles, err := s.saveForMove(int64(output.SizeVT()+calls.SizeVT()+s.work.save().SizeVT()) + onTheirWay)
 	if err != nil {
 		return nil, 0, nil, err
+	}
+	if to.Release05 {
+		o.reportOldFiles(calls)
 	}
 	move := moving.Saved.Move
 	move.Start, move.End, move.OutputDropped = output.Start, output.End, output.OutputDropped

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -116,10 +117,21 @@ func (j *journey) noteEnd(receipt *api.Receipt) {
 	j.note("it ends", receipt)
 }
 
-// withoutDiffs leaves out the rivals' changes. After a move, two of them to one file may come as two diffs in turn.
-func withoutDiffs(stale []agent.Stale) (texts []string) {
+// netLines returns how many of each line a diff adds or removes. After a move, two changes to one file may come as two diffs in turn.
+func netLines(diff string) string {
+	net := map[string]int{}
+	for line := range strings.Lines(diff) {
+		if sign := map[byte]int{'+': 1, '-': -1}[line[0]]; !strings.HasPrefix(line, "+++ ") && !strings.HasPrefix(line, "--- ") {
+			net[strings.TrimSpace(line[1:])] += sign
+		}
+	}
+	maps.DeleteFunc(net, func(_ string, count int) bool { return count == 0 })
+	return fmt.Sprint(net)
+}
+
+func withNetDiffs(stale []agent.Stale) (texts []string) {
 	for _, item := range stale {
-		texts = append(texts, fmt.Sprintf("{%s %d %v %q}", item.Path, item.Version, item.Dropped, item.OwnDiff))
+		texts = append(texts, fmt.Sprintf("{%s %d %s %v %q}", item.Path, item.Version, netLines(item.Diff), item.Dropped, item.OwnDiff))
 	}
 	return texts
 }
@@ -127,7 +139,7 @@ func withoutDiffs(stale []agent.Stale) (texts []string) {
 func (j *journey) noteConflict(p *process, event string, conflict *api.BranchConflict) {
 	conflict = conflict.CloneVT()
 	for _, item := range conflict.GetStale() {
-		item.Diff = ""
+		item.Diff = netLines(item.Diff)
 	}
 	j.note(event, conflict)
 	// Any save makes the reads that the branch owes, sooner than a refresh would. That can cost one more conflict.
@@ -220,7 +232,7 @@ func (j *journey) drive(p *process) (int, error) {
 			j.rival()
 		case step < 15:
 			delivery, err := p.Socket.DeliverRefresh()
-			if j.note("refresh", delivery.Serial, withoutDiffs(delivery.Stale), err); err != nil {
+			if j.note("refresh", delivery.Serial, withNetDiffs(delivery.Stale), err); err != nil {
 				return 1, nil //nolint:nilerr // the run has stopped its supervisor
 			}
 			if p.mayMove(); j.IntN(4) > 0 {
@@ -229,7 +241,7 @@ func (j *journey) drive(p *process) (int, error) {
 		case step == 15:
 			stale, err := p.Socket.Stale()
 			last, _ := p.Socket.LastDelivery()
-			j.note("stale", withoutDiffs(stale), err, last.Serial, withoutDiffs(last.Stale))
+			j.note("stale", withNetDiffs(stale), err, last.Serial, withNetDiffs(last.Stale))
 		case step == 16:
 			history := p.Socket.(agent.History)
 			j.note("describe", history.SetMessage(fmt.Sprint("message ", len(j.told))), history.SetAuthor("A <a@example.com>"))

@@ -56,7 +56,7 @@ func (p *process) move() {
 		return code, failure
 	}
 	p.Open.SetSandbox(emptySandbox{})
-	err := p.Open.Move(nil, "", func(request *pb.Execute, parcel *lifecycle.Parcel) error {
+	send := func(request *pb.Execute, parcel *lifecycle.Parcel) error {
 		go func() {
 			defer close(done)
 			p.cluster.carry(request.CloneVT(), parcel)
@@ -66,8 +66,8 @@ func (p *process) move() {
 		case <-done:
 		}
 		return nil
-	})
-	if err != nil {
+	}
+	if err := p.Open.Move(nil, "", lifecycle.Destination{Send: send}); err != nil {
 		p.cluster.t.Errorf("the branch did not move: %v", err)
 		return
 	}

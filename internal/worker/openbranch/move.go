@@ -25,32 +25,32 @@ const emptiedNotice = "the branch's processes were killed for a move to another 
 
 // A move is a request to leave this worker.
 type move struct {
-	send func(*pb.Execute, *lifecycle.Parcel) error
+	to   lifecycle.Destination
 	done bool
 	err  error
 }
 
-// Move waits until no commit is making progress, and offers the branch to another worker through send. It returns nil if the
+// Move waits until no commit is making progress, and offers the branch to another worker. It returns nil if the
 // run is no longer this worker's. After an error the branch goes on here. Calls must not overlap.
-func (b *Branch) Move(send func(*pb.Execute, *lifecycle.Parcel) error) error {
+func (b *Branch) Move(to lifecycle.Destination) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.askToLeave(send)
+	return b.askToLeave(to)
 }
 
 // MoveWhenIdle is a Move that cuts no command short. It fails if ctx ends while one is running.
-func (b *Branch) MoveWhenIdle(ctx context.Context, send func(*pb.Execute, *lifecycle.Parcel) error) error {
+func (b *Branch) MoveWhenIdle(ctx context.Context, to lifecycle.Destination) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.await(ctx, b.isIdle) && !b.ended {
 		return errBusy
 	}
-	return b.askToLeave(send)
+	return b.askToLeave(to)
 }
 
 // askToLeave keeps new commands from starting until the move has been tried.
-func (b *Branch) askToLeave(send func(*pb.Execute, *lifecycle.Parcel) error) error {
-	asked := &move{send: send}
+func (b *Branch) askToLeave(to lifecycle.Destination) error {
+	asked := &move{to: to}
 	b.move = asked
 	b.notify()
 	for !asked.done && !b.ended {
@@ -105,7 +105,7 @@ func (b *Branch) leave(l *link) bool {
 			b.still.Lock()
 			defer b.still.Unlock()
 		}
-		if asked.err = l.open.Move(calls, untold, asked.send); asked.err != nil {
+		if asked.err = l.open.Move(calls, untold, asked.to); asked.err != nil {
 			l.sandbox.resume()
 		}
 	})
