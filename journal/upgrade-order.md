@@ -36,3 +36,19 @@ afterwards was accepted, and could be given an `apply` or a restart. It would ha
 | **once every node is new, the leader registers no old one** | Chosen. It needs no stored state, and "all are upgraded" stays true however stale the copy that says so |
 
 The price is that the last node's upgrade cannot be undone. A test fails for any new field of a run that has no gate.
+
+## From 0.5
+
+`faults/upgrades/upgrade-from-0.5-under-load.sh` restarts ten nodes under eight kinds of work: repeated ids, applies, queued runs, snapshots, builds with `make`,
+checked imports, runs that race for a required check, and open branches from 0.5's Python package. A watch and two backups go on beside them.
+It does so in the documented order with each command line, in an order that mixes every role, and half way and back. A fifth case overflows into queues that an old gateway schedules.
+
+| what is new | beside a node of 0.5 |
+| --- | --- |
+| files' ages | none is stored until the upgrade is complete |
+| kinds of ids | they are read from summaries, so 18 requests that 0.5 had answered got the same exit codes again |
+| `branch read` and `write` | an old worker says that there is no command to start, and changes nothing |
+| a tenant's checked import | an old gateway refuses it, and an old worker runs the check |
+| a rule's check on a deletion | an old worker or gateway lands the deletion without it, as 0.5 promised |
+| a history's id | an old gateway fails `head`, and ignores `--in-history`. So clients are upgraded last |
+| turns at checks | an old leader gives every turn at once, and old workers take none. Commits are validated either way |
