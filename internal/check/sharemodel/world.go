@@ -2,10 +2,13 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/fairqueue"
@@ -177,20 +180,21 @@ func (w *world) arrive(r *run) {
 	m.offer(r)
 }
 
-func (w *world) offer(tenant int, kind kind) {
-	r := newRun(w, tenant, w.script(w.random, kind, tenant))
-	w.runs = append(w.runs, r)
-	w.arrive(r)
+// dice returns random numbers that depend on the seed and their subject alone. So a change in admission meets the same load.
+func (w *world) dice(subject ...any) *rand.Rand {
+	return rand.New(rand.NewPCG(w.seed, xxhash.Sum64String(fmt.Sprintln(subject...))))
 }
 
 // stream offers runs at random times, until a time.
 func (w *world) stream(tenant int, kind kind, rate float64, from, until time.Duration) {
-	next := from
+	next, random := from, w.dice(tenant, kind, from)
 	var offer func()
-	draw := func() { next += time.Duration(w.random.ExpFloat64() / rate * float64(time.Second)) }
+	draw := func() { next += time.Duration(random.ExpFloat64() / rate * float64(time.Second)) }
 	offer = func() {
 		for ; next <= w.now && next < until; draw() {
-			w.offer(tenant, kind)
+			r := newRun(w, tenant, w.script(random, kind, tenant))
+			w.runs = append(w.runs, r)
+			w.arrive(r)
 		}
 		if next < until {
 			w.after(next-w.now, offer)
@@ -210,14 +214,14 @@ func (w *world) strike(f fault) {
 		judged.Kind = fairness.NoMajority
 		w.depose(f.length)
 	case workerKilled:
-		i := w.random.IntN(len(w.machines))
+		i := w.dice(w.now).IntN(len(w.machines))
 		w.machines[i].kill()
 		w.after(f.length, func() { w.machines[i] = newWorker(w, i) })
 		if len(w.machines) <= 5 {
 			judged.Kind = fairness.WorkersLost
 		}
 	case gatewayPaused:
-		w.gateways[w.random.IntN(gateways)].paused = w.now + clientPatience
+		w.gateways[w.dice(w.now).IntN(gateways)].paused = w.now + clientPatience
 	case slowStores:
 		judged.Kind, w.storesSlow = fairness.Slowed, w.now+f.length
 	}
