@@ -10,6 +10,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [five-times-the-size](five-times-the-size.md) | What broke on separate machines at one, five and ten times that size? |
 | [a-run-on-separate-machines](a-run-on-separate-machines.md) | What does a run cost there, and what does the loss of a zone? |
 | [forty-thousand-a-second](forty-thousand-a-second.md) | What stands between today and ten times the brief, on 1,000 workers? |
+| [one-account](one-account.md) | Can one number for each tenant order its starts and set its weight? |
 | [overload](overload.md) | Where does a backlog wait, so that overload ends when its cause does? |
 | [an-overloaded-worker](an-overloaded-worker.md) | What keeps a backlog from filling workers and the leader? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |

@@ -1,6 +1,6 @@
 # A queue for each resource
 
-*Refunds and the long credit for CPU are superseded by [shares-across-workers](shares-across-workers.md).*
+*The order of starts, the tag and the pacing of sleepers are superseded by [one-account](one-account.md). Refunds and the long credit for CPU are superseded by [shares-across-workers](shares-across-workers.md).*
 
 **Problem.** A share was decided when a run started, in one blended unit, seconds before the work happened. Weights driven by the leader's measure of lag then chased the error.
 That took seats, boosts, overdrafts and the pacing of sleepers, and 107 of 200 modelled mixes still had a short window. Nothing looked at memory, so of 40 agents of 200 MB on a 4 GB worker, 24 were killed.

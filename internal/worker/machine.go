@@ -10,7 +10,6 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
-	"github.com/branchyard/branchyard/internal/worker/meter"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/agentserver"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
@@ -50,7 +49,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
 		Branch: c.Mount, Socket: func(connection io.ReadWriteCloser) { server.Serve(connection) }, Pausing: server,
-		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
+		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs,
 		Limits: c.Limits, Room: c.Room, ScratchChecked: c.ScratchChecked,
 	}
 	command.CacheBytes = c.Tenant.CacheBytes
@@ -70,6 +69,11 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	samples := &admission.Sampler{Ticket: m.run.admission, AfterFunc: afterFuncOnTick}
 	command.Started = func(probe sandbox.Probe) { samples.Start(probe) }
+	command.Metered = func(used func() time.Duration) {
+		if samples.Meter(used); c.Metered != nil {
+			c.Metered(used)
+		}
+	}
 	run := m.runner.Run
 	if c.Open != nil {
 		run = m.run.open.Supervising(c.Open, run)
@@ -78,7 +82,6 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	result, err := run(ctx, command)
 	samples.End()
-	m.run.admission.Charge(meter.SandboxCost)
 	m.run.admission.Computed(result.CPU)
 	if errors.Is(err, sandbox.ErrCannotStart) {
 		err = cannotStart{err}

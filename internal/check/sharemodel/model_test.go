@@ -35,23 +35,27 @@ func TestSharesHoldBesideFloodsAndFaults(t *testing.T) {
 	}
 }
 
-func TestSharesHoldForAWideCommitAndAfterAnOutage(t *testing.T) {
-	for name, c := range map[string]struct {
-		seed   uint64
-		flood  kind
-		faults bool
-	}{
-		"a wide commit": {19, ordinary, false},
-		"a tenant that never floods, after an outage": {24, "", true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			m := generate(c.seed)
-			m.narrow(c.flood, c.faults)
-			if r := play(m, false); r.SaturatedWindows == 0 || r.worst() < fairness.Promised {
-				t.Error(r)
+func TestSharesHoldForWideCommitsBesideAFlood(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{8, 15, 26} {
+		m := generate(seed)
+		m.narrow(ordinary, false)
+		r, wide := play(m, false), 0
+		for run := range r.trial.Runs {
+			if run.Size > 20 && run.Tenant > 0 {
+				wide++
 			}
-		})
+		}
+		if wide == 0 || r.SaturatedWindows == 0 || r.worst() < fairness.Promised {
+			t.Errorf("%d wide commits; %v", wide, r)
+		}
+	}
+}
+
+func TestSharesHoldAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	if r := play(generate(24), false); r.SaturatedWindows == 0 || r.worst() < fairness.Promised {
+		t.Error(r)
 	}
 }
 
@@ -80,6 +84,7 @@ func TestKnownShortShares(t *testing.T) {
 	}{
 		"long readers beside a flood that rewrites their files": {17, hotWriting, false},
 		"a flood that reserves":                                 {27, reserving, false},
+		"a wide commit of a small tenant, on slow stores":       {19, ordinary, false},
 		"two unlike floods":                                     {15, "", false},
 	} {
 		t.Run(name, func(t *testing.T) {

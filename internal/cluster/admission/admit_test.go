@@ -79,6 +79,7 @@ func (m *model) step() {
 		}
 	}
 	m.work = min(m.work, 0)
+	m.ShareCPU(func(string) time.Duration { return 0 })
 	m.Tick()
 }
 

@@ -37,6 +37,8 @@ func (c *Controller) startExtra(q *queue) {
 	}
 	if !c.hasPlace(q) || !c.isOpen(starts, q.line) || c.excessCalls(q) > 0 {
 		return
+	} else if q.computing == 0 && c.hasMemory(q) { // only other tenants' turns keep it waiting
+		return
 	}
 	newest := q.extras.untried && !youngest.extra.overtook && (len(q.attempts) == 0 || !q.attempts[0].urgent)
 	switch {

@@ -103,6 +103,7 @@ func (t *Ticket) Commit(cost float64, turn func()) bool {
 	if t.commitCost, t.submitted = cost, true; !again {
 		l.work.Add(int64(cost * float64(unitWork)))
 		c.serveCommit(l, cost)
+		c.bill(l, time.Duration(cost*float64(unitWork)))
 	}
 	switch {
 	case again: // its searches have been followed to the head, and would fall behind

@@ -33,5 +33,5 @@ func (c *Controller) belowLevel(q *queue) bool {
 		return level != nil && max(own.at(c.ticks), starts*perRun) < level.at(c.ticks)
 	}
 	own := &q.line.service
-	return below(c.levels.cpu, &own.cpu, float64(max(q.usualCPU, usualStart))) || below(c.levels.commits, &own.commits, 1)
+	return below(c.levels.cpu, &own.cpu, float64(max(q.usualCPU-q.usualWork, usualStart))) || below(c.levels.commits, &own.commits, 1)
 }

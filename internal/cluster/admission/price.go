@@ -34,7 +34,7 @@ func (c *Controller) SetWorkloads(workloads *pb.Workloads) {
 // price is 1 for all while the leader is silent. It is also 1 for a tenant with a backlog, or with more threads than
 // the cores: gateways spread its runs, so it has work everywhere.
 func (c *Controller) price(l *line) float64 {
-	everywhere := c.backlogged(l) || l.queues[inline].computing+l.queues[sandboxes].computing > c.cores
+	everywhere := c.backlogged(l) || l.computing() > c.cores
 	if c.prices.byTenant == nil || c.ticks-c.prices.asOf > usualTicks || everywhere {
 		return 1
 	}

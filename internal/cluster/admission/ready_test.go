@@ -68,6 +68,7 @@ func TestABacklogOfSleepersStartsAtAboutTheRateThatTheCoresCouldServe(t *testing
 	m, flood := computingModel(), Offer{Tenant: "flood", Sandbox: true}
 	m.offerAs(flood, 1, 0)
 	first := m.queue[0].ticket
+	first.Slept(0)
 	first.Idle()
 	for range usualTicks {
 		m.Tick()
@@ -132,7 +133,7 @@ func TestSleepersStartOnTheCoresThatAnIdleTenantLeaves(t *testing.T) {
 	m.SetWeight("big", 100)
 	m.offerAs(Offer{Tenant: "big", Sandbox: true}, 1, 0)
 	q := &m.line("small").queues[sandboxes]
-	q.sleep, q.usualCPU = usualTicks, 100*time.Millisecond
+	q.usualSleep, q.usualLate, q.usualCPU = usualTicks, 100*time.Millisecond, 100*time.Millisecond
 	m.offerAs(Offer{Tenant: "small", Sandbox: true}, 100, 0)
 	asleep := 0
 	for range 4 * time.Second / TickInterval {

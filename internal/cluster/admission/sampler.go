@@ -35,6 +35,7 @@ type Sampler struct {
 
 	mutex         sync.Mutex
 	probe         Probe
+	used          func() time.Duration
 	stop          func() bool
 	wait          time.Duration
 	bytes         int64
@@ -47,6 +48,13 @@ func (s *Sampler) Start(probe Probe) {
 	defer s.mutex.Unlock()
 	s.probe, s.wait = probe, firstSample
 	s.stop = s.AfterFunc(s.wait, s.sample)
+}
+
+// Meter takes a function that returns what the command has computed so far.
+func (s *Sampler) Meter(used func() time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.used = used
 }
 
 // End is called once the command has ended, or failed to start.
@@ -74,6 +82,9 @@ func (s *Sampler) sample() {
 		s.bytes, s.wait = bytes, min(2*s.wait, rarestSample)
 		s.stop = s.AfterFunc(s.wait, s.sample)
 	}
+	if threads == 0 && s.used != nil && s.Ticket.fallsAsleep(s.asleep) {
+		s.Ticket.Slept(s.used())
+	}
 	s.note(threads == 0, threads) // last, since a run that sleeps lets another start
 }
 
@@ -87,6 +98,13 @@ func (s *Sampler) note(asleep bool, threads int) {
 	}
 	s.asleep = asleep
 	s.Ticket.Computing(threads)
+}
+
+// fallsAsleep reports whether a sandbox with no thread to run sleeps for the first time, and not just in a call.
+func (t *Ticket) fallsAsleep(noted bool) bool {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	return !t.bill.slept && (t.busy <= 0 || !noted && t.busy == 1)
 }
 
 // suspendSamples reports whether a sandbox that sleeps needs no samples until resume is called. It counts as small.
@@ -106,7 +124,7 @@ func (t *Ticket) suspendSamples(resume func()) bool {
 
 func (c *Controller) isScarce() bool { return c.memory.scarce || c.coresAreScarce() }
 
-func (c *Controller) coresAreScarce() bool { return c.busyCores > scarceCores*float64(c.cores) }
+func (c *Controller) coresAreScarce() bool { return c.books.busyCores > scarceCores*float64(c.cores) }
 
 // resumeSamples is called at each tick.
 func (c *Controller) resumeSamples(q *queue) {

@@ -46,7 +46,8 @@ func (w *window) resize(contested bool) {
 	if !w.answered { // as time passes, the last calls say less
 		w.latency -= w.latency / usualTicks
 	} else if w.size < 2*smallestWindow || w.latency < w.unloaded {
-		w.unloaded += gain * (w.latency - w.unloaded)
+		// Other workers may be what loads the cluster, so calls that outlast a lease are never taken for usual.
+		w.unloaded += gain * (min(w.latency, float64(leaseTicks*TickInterval)) - w.unloaded)
 	}
 	room := 1 - w.latency/max(float64(target), slower*w.unloaded)
 	if w.answered || room > 0 {

@@ -15,10 +15,9 @@ import (
 
 // Rough costs of the work done on a run's behalf, in CPU time of all nodes. Only their ratios matter.
 const (
-	callCost    = 60 * time.Microsecond
-	nameCost    = 8 * time.Microsecond
-	SandboxCost = 3 * time.Millisecond
-	bytesPerUs  = 500
+	callCost   = 60 * time.Microsecond
+	nameCost   = 8 * time.Microsecond
+	bytesPerUs = 500
 )
 
 // smallRead is the most names in a read that says anything about how fast the stores are.
