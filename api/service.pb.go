@@ -4840,7 +4840,9 @@ type NodeStatus struct {
 	CpuUs   uint64 `protobuf:"varint,8,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	DiskLow bool   `protobuf:"varint,9,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
 	// Empty if the operator named none.
-	Zone          string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The cores that it may use.
+	Cores         uint32 `protobuf:"varint,31,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4943,6 +4945,13 @@ func (x *NodeStatus) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -5949,7 +5958,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x1a.branchyard.v1.ShardStatusR\x06shards\x125\n" +
 	"\atenants\x18\x04 \x03(\v2\x1b.branchyard.v1.TenantStatusR\atenants\x12\x12\n" +
 	"\x04note\x18\x05 \x01(\tR\x04note\x12#\n" +
-	"\rkeep_versions\x18\x06 \x01(\x04R\fkeepVersions\"\xf9\x01\n" +
+	"\rkeep_versions\x18\x06 \x01(\x04R\fkeepVersions\"\x8f\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5961,7 +5970,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04note\x18\a \x01(\tR\x04note\x12\x15\n" +
 	"\x06cpu_us\x18\b \x01(\x04R\x05cpuUs\x12\x19\n" +
 	"\bdisk_low\x18\t \x01(\bR\adiskLow\x12\x12\n" +
-	"\x04zone\x18\x14 \x01(\tR\x04zone\"]\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05cores\x18\x1f \x01(\rR\x05cores\"]\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.branchyard.v1.ReplicaStatusR\breplicas\"\x95\x01\n" +

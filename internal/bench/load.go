@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
@@ -71,6 +72,13 @@ func (b *Bench) prepare(ctx context.Context, last session) error {
 	}
 	if err := landed(b.Client.SetPolicy(ctx, policyText(header.Merge))); err != nil {
 		return fmt.Errorf("set the merge policy: %w", err)
+	}
+	if b.Scenario != nil && b.Scenario.Scenario == trace.NoisyTenant && b.Capacity == (fairness.Capacity{}) {
+		var err error
+		if b.Capacity, err = measureCapacity(ctx, b.Client); err != nil {
+			return fmt.Errorf("measure the capacity: %w", err)
+		}
+		b.say("the cluster has %.0f cores, and lands %.0f commits a second", b.Capacity.Cores, b.Capacity.Commits)
 	}
 	if err := b.clearContext(ctx); err != nil {
 		return fmt.Errorf("clear the context store: %w", err)

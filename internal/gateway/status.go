@@ -53,7 +53,7 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 		status.Nodes = append(status.Nodes, &api.NodeStatus{
 			Name: n.Name, Role: n.Role, Address: n.Address, HttpAddress: n.HttpAddress, State: nodeState(n, beat),
 			Leader: status.Note == "" && n.Address == g.link.Leader(),
-			Note:   cmp.Or(n.Stall, beat.GetNote()), CpuUs: beat.GetCpuUs(), DiskLow: beat.GetDiskLow(), Zone: n.Zone,
+			Note:   cmp.Or(n.Stall, beat.GetNote()), CpuUs: beat.GetCpuUs(), DiskLow: beat.GetDiskLow(), Zone: n.Zone, Cores: n.Cores,
 		})
 	}
 	g.markExited(ctx, status.Nodes)

@@ -9,6 +9,9 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
+// NoisyTenant names the scenario in which one tenant floods.
+const NoisyTenant = "noisy-tenant"
+
 // noisyVariants name what the flood wastes. The first goes through all the others in turn.
 var noisyVariants = []string{"all", "commits", "cpu", "reads", "bytes", "paths", "messages", "failures", "sandboxes", "conflicts", "reservations"}
 

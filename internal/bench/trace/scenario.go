@@ -50,7 +50,7 @@ var Scenarios = []Scenario{
 	{Name: "commit-path", Scale: 1, Duration: 10 * time.Second, generate: commitPath},
 	{Name: "hot-files", Variants: hotVariants, Scale: 0.02, Duration: 15 * time.Second, generate: hotFiles},
 	{Name: "long-branches", Scale: 0.005, Duration: time.Minute, generate: longBranches},
-	{Name: "noisy-tenant", Variants: noisyVariants, Scale: 0.02, Duration: 2 * time.Minute, generate: noisyTenant},
+	{Name: NoisyTenant, Variants: noisyVariants, Scale: 0.02, Duration: 2 * time.Minute, generate: noisyTenant},
 	{Name: Overload, Scale: 0.05, Duration: 140 * time.Second, generate: overload},
 	{Name: "wide-commits", Scale: 0.1, Duration: 20 * time.Second, generate: wideCommits},
 	{Name: "scramble", Scale: 1, Duration: 10 * time.Second, generate: scramble},
@@ -108,7 +108,7 @@ func (o *Options) check(scenario Scenario) error {
 		return errors.New("only hot-files and long-branches take a think time")
 	case o.HotOnly && o.Scenario != "hot-files":
 		return errors.New("only hot-files can keep to its hot file")
-	case o.Flood != 0 && o.Scenario != "noisy-tenant" && o.Scenario != Overload:
+	case o.Flood != 0 && o.Scenario != NoisyTenant && o.Scenario != Overload:
 		return errors.New("only noisy-tenant and overload have a flood")
 	case (o.Pace != 0 || o.Skew != nil) && o.Scenario != CodingAgents:
 		return errors.New("only coding-agents takes a pace and a skew")
