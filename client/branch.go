@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -73,6 +72,9 @@ func (b *Branch) Read(ctx context.Context, path string, w io.Writer) error {
 // Write replaces a file of the branch by all of content, or creates it and its directories. It is a write like any
 // command's. The file stays as it is unless content ends without an error. After any error, it is safe to write again.
 func (b *Branch) Write(ctx context.Context, path string, content io.Reader) error {
+	if content == nil {
+		return fmt.Errorf("%w: there is no content to write to %q", ErrInvalid, path)
+	}
 	return b.fileCall(ctx, path, &api.ExecRequest{WriteFile: api.QuotePath(path)}, content, nil)
 }
 
@@ -144,7 +146,7 @@ func (b *Branch) feed(ctx context.Context, call string, input io.Reader) error {
 	for {
 		if len(request.Data) == 0 && !request.Last {
 			count, err := input.Read(buffer)
-			if request.Data, request.Last = buffer[:count], errors.Is(err, io.EOF); err != nil && !request.Last {
+			if request.Data, request.Last = buffer[:count], err == io.EOF; err != nil && !request.Last { //nolint:errorlint // a wrapped one is a source that broke off
 				return err
 			}
 		}

@@ -67,6 +67,8 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 	header, from := exported.Header{Cluster: c.unsettled.cluster, Version: e.report.Version, Whole: true}, options.Path
 	if _, oneFile := e.sent.files[from]; oneFile {
 		header.Whole, from = false, exported.Parent(from)
+	} else {
+		exported.Mark(dir, from, header)
 	}
 	if err := exported.Record(dir, from, header, e.sent.files); err != nil {
 		e.report.Unnoted = err.Error()

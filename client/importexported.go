@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
@@ -37,19 +39,46 @@ func (f fingerprint) file() exported.File {
 	return exported.FileOf(f.mode, f.hash[:])
 }
 
-// notesOf returns a folder's notes that are about this workspace, or one that it was restored from.
+// A lineage tells which exports were of this workspace, or of one that it was restored from.
+type lineage struct {
+	cluster string
+	head    uint64
+	origins func() []string
+}
+
+func (l *lineage) wasRestoredFrom(export *exported.Header) bool {
+	return slices.Contains(l.origins(), export.Cluster)
+}
+
+func (l *lineage) has(export *exported.Header) bool {
+	return export.Cluster == l.cluster && export.Version <= l.head || l.wasRestoredFrom(export)
+}
+
+// notesOf returns a folder's notes that are about this workspace.
 func (c *Client) notesOf(ctx context.Context, local *tree, head uint64) (exported.Notes, error) {
-	notes, err := exported.Find(local.root.Name(), local.options.Prefix, local.dirs)
-	if len(notes) == 0 || head == 0 {
-		return nil, err
+	if head == 0 {
+		return nil, nil
 	}
-	origins, err := c.Context(ctx, access.Origins, &head)
-	if err != nil && !errors.Is(err, ErrNotFound) {
-		return nil, err
+	var errOrigins error
+	history := &lineage{cluster: c.unsettled.cluster, head: head, origins: sync.OnceValue(func() []string {
+		origins, err := c.Context(ctx, access.Origins, &head)
+		if !errors.Is(err, ErrNotFound) {
+			errOrigins = err
+		}
+		return strings.Fields(string(origins))
+	})}
+	find := func() (exported.Notes, error) {
+		notes, err := exported.Find(local.root.Name(), local.options.Prefix, local.dirs)
+		return slices.DeleteFunc(notes, func(n *exported.Note) bool { return !history.has(&n.Header) }), err
 	}
-	return slices.DeleteFunc(notes, func(n *exported.Note) bool {
-		return (n.Cluster != c.unsettled.cluster || n.Version > head) && !slices.Contains(strings.Fields(string(origins)), n.Cluster)
-	}), nil
+	notes, err := find()
+	if len(notes) == 0 && err == nil {
+		var isCopy bool
+		if isCopy, err = c.noteCopy(ctx, local, history); isCopy && err == nil {
+			notes, err = find()
+		}
+	}
+	return notes, cmp.Or(err, errOrigins)
 }
 
 // compareWithExport also tells the tree which paths to leave alone.

@@ -17,4 +17,17 @@ It counts only where files go back to the paths that they came from, in the same
 Each path is then a merge of three sides, with no merging of lines. A stale file that the person left alone is skipped and listed, since refusing would make a busy workspace impossible to edit.
 A generator crosses commits, edits, deletions, repeated exports and imports, renames and `retain` against that model.
 
-**Not covered.** A copy of the folder, or another user's or machine's import, has no note, and is imported like any folder. `export --git` is the way to carry work between machines.
+## Copies
+
+A copy of the folder, or another user's import of it, has no note, and [undid commits](bugs/copied-export-undoes-later-commits.md). These were judged on paper.
+
+| how to know one | result |
+| --- | --- |
+| refuse any import that puts back a file's earlier content | breaks every script that imports its own folder again |
+| compare the files' times with the commits' | trusts two clocks, and `cp -r` gives new times |
+| **an extended attribute on the folder, with the version** | exact, for any user or machine. It survives `mv`, `cp -a` and `rsync -X`. Once the version is gone, every difference is a conflict |
+| **likeness to one of the user's notes** | covers `cp -r` and archives. The folder must be younger than the export, and have half of its files unchanged |
+
+Both are used, and the folder then gets a note of its own. Likeness is a guess: a fresh clone of the same project can be taken for a copy. That costs a listed skip or a conflict, which `--overwrite` ends, and no commit.
+
+**Not covered.** A copy that has lost the attribute, and that is imported by another user or machine, is mostly rewritten, or is only a part of an export. Nothing tells it from any other folder.

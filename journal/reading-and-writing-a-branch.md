@@ -10,7 +10,8 @@
 
 **Chosen:** the last. It gets no secrets in its environment and follows no link out of the workspace, so it shows nothing that `cat` of a commit would not. Its output goes to the caller and not to the log.
 
-A write first takes all of its input into scratch space, so a lost caller leaves the file as it was. It then writes in place. A temporary file and a rename would be atomic, but a kill would leave
-that file to land. A kill waits 4 s for a write that has all its input. Only a longer copy, a full branch or a move can tear the file, and the caller then gets an error.
+A write first takes all of its input into scratch space, so a lost caller leaves the file as it was. At first it then wrote in place, since a kill would have left a temporary file to land.
+But [a torn file landed](bugs/torn-write-lands.md). So it now fills a file whose name is always scratch, and renames that. The branch needs room for both versions meanwhile.
+Refusing to commit after a failed write was the other way, which a snapshot or an `apply` would have gone round. A kill still waits 4 s for a write that has all its input, so that little is left behind.
 
 Masking itself stays, and now says so: in `exec`'s reply, and in the receipt for `run` and `logs`.

@@ -87,12 +87,14 @@ func newLogs() *cobra.Command {
 			}
 			ctx, fail := context.WithCancelCause(c.Context())
 			defer fail(nil)
+			masked := false
 			receipt, err := c.Cluster.Logs(ctx, c.Operands[0], follow, func(frame *api.OutputFrame) {
+				masked = masked || frame.Masked
 				if err := show(frame); err != nil {
 					fail(err)
 				}
 			})
-			if receipt.GetOutputMasked() {
+			if masked || receipt.GetOutputMasked() {
 				Note(c.Command, maskNotice)
 			}
 			return cmp.Or(context.Cause(ctx), err)

@@ -167,7 +167,11 @@ func (o *outputStream) sendLive(output *pb.Output) error {
 	if err := live.holdAnswer(output.SizeVT()); err != nil {
 		return err
 	}
-	return o.send(publicFrames(output.Frames))
+	frames := publicFrames(output.Frames)
+	for _, frame := range frames {
+		frame.Masked = output.Masked
+	}
+	return o.send(frames)
 }
 
 func (o *outputStream) send(frames []*api.OutputFrame) error {

@@ -78,6 +78,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A watch skipped commits after a restore](watch-skips-commits-after-a-restore.md) | commands | fixed |
 | [Lists stopped early without a word](runs-hides-a-quiet-tenant.md) | commands | fixed |
 | [A masked read was committed](masked-read-lands-stars.md) | commands | fixed |
+| [A log did not say that it was masked](live-log-hides-its-masking.md) | commands | fixed |
+| [A torn `branch write` landed](torn-write-lands.md) | commands | fixed |
+| [A copy of an exported folder undid later commits](copied-export-undoes-later-commits.md) | commands | fixed |
 | [The dashboard advised a rule that landed wrong results](dashboard-advises-tolerant-readers.md) | dashboard | fixed |
 | [The dashboard advised unsafe rules for dependency files](advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](entitled-counts-idle-tenants.md) | dashboard | fixed |

@@ -53,6 +53,8 @@ type Header struct {
 	Dir    string `json:"dir"`
 	// Whole says that all of Dir was exported, and not only single files. A path that is not listed then had no file.
 	Whole bool `json:"whole"`
+	// FirstUnixNs is when the folder was first noted. No older folder is a copy of it.
+	FirstUnixNs int64 `json:"first_unix_ns,omitempty"`
 }
 
 type entry struct {
@@ -137,7 +139,9 @@ func Record(folder, dir string, header Header, files map[string]File) error {
 	}
 	header.Folder, header.Dir = api.QuotePath(folder), api.QuotePath(dir)
 	n, now := &Note{Header: header, name: filepath.Join(notes, name), dir: dir, files: map[string]entry{}}, time.Now()
+	n.FirstUnixNs = now.UnixNano()
 	if earlier, err := read(n.name, true); err == nil { // an export leaves the files that it does not replace
+		n.FirstUnixNs = earlier.FirstUnixNs
 		n.Whole = n.Whole || earlier.Whole && earlier.Cluster == n.Cluster
 		for quoted, kept := range earlier.files {
 			if name, _ := api.UnquotePath(quoted); files[name] == (File{}) && earlier.Cluster == n.Cluster && isIn(folder, dir, name) {

@@ -2,7 +2,10 @@
 
 package exported
 
-import "path/filepath"
+import (
+	"path/filepath"
+	"time"
+)
 
 // identityOf goes by the folder's place, on systems that have no statx.
 func identityOf(folder string) (string, error) {
@@ -12,3 +15,10 @@ func identityOf(folder string) (string, error) {
 	}
 	return filepath.EvalSymlinks(folder)
 }
+
+func birthOf(string) time.Time { return time.Time{} }
+
+// Mark does nothing here, so no copy is known for one.
+func Mark(string, string, Header) {}
+
+func markOf(string) *Header { return nil }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -36,7 +37,8 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 	var trees *workTrees
 	ignored = Ignored{b.leftOut.Files, slices.Clone(b.leftOut.Names)}
 	for _, e := range b.entries {
-		if e.file == nil || e.isTracked() && !e.isDisplaced() && !e.file.isSpecial() {
+		partial := access.IsPartial(e.path) && !e.wasFile() // even if git's index has it
+		if e.file == nil || e.isTracked() && !e.isDisplaced() && !e.file.isSpecial() && !partial {
 			continue
 		}
 		if b.ctx.Err() != nil {
@@ -57,7 +59,7 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 		if err != nil {
 			return nil, Ignored{}, err
 		}
-		if name == "" && e.file.isSpecial() {
+		if name == "" && (e.file.isSpecial() || partial) {
 			name = e.path
 		}
 		if name != "" {

@@ -145,6 +145,7 @@ func (o *Output) load(move *pb.SavedMove) {
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
 	o.start, o.end, o.dropped = list(move.Start), list(move.End), move.OutputDropped
+	o.secrets.inherit(move.Start)
 	o.shown = len(o.start.frames)
 	o.shelve()
 	move.Start, move.End = nil, nil

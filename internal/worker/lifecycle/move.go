@@ -201,7 +201,7 @@ func (o *Output) save(move *pb.SavedMove) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.savedFrames = new(o.count())
-	move.Start, move.End = &pb.Output{}, (&pb.Output{Frames: o.end.frames}).CloneVT()
+	move.Start, move.End = &pb.Output{Masked: o.secrets.hidInOutput()}, (&pb.Output{Frames: o.end.frames}).CloneVT()
 	for len(move.Start.Frames) < o.count() {
 		move.Start.Frames = append(move.Start.Frames, o.from(len(move.Start.Frames))...)
 	}

@@ -149,6 +149,7 @@ func (o *Output) deliver(result []byte) {
 
 // repeat adds what a lost worker had saved, as if its program had run again.
 func (o *Output) repeat(saved *pb.SavedMove) {
+	o.secrets.inherit(saved.Start)
 	for _, frame := range slices.Concat(saved.Start.GetFrames(), saved.End.GetFrames()) {
 		_, _ = o.stream(frame.Stderr).Write(frame.Data) // it cannot fail
 	}
@@ -211,7 +212,7 @@ func (o *Output) Frames(from int, wake func()) *pb.Output {
 		size += len(frames[count].Data)
 	}
 	o.shown = max(o.shown, from+count)
-	return &pb.Output{Frames: frames[:count:count], Done: o.closed && from+count == visible}
+	return &pb.Output{Frames: frames[:count:count], Done: o.closed && from+count == visible, Masked: o.secrets.hidInOutput()}
 }
 
 // encode returns the stored form of the output so far, followed by a result that is yet to be delivered.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
@@ -73,6 +74,13 @@ func (r *runSecrets) maskOutput(text []byte, more bool) (safe, held []byte, hid 
 }
 
 func (r *runSecrets) hidInOutput() bool { return r != nil && r.inOutput.Load() }
+
+// inherit takes note of what another worker hid in the run's output.
+func (r *runSecrets) inherit(output *pb.Output) {
+	if r != nil && output.GetMasked() {
+		r.inOutput.Store(true)
+	}
+}
 
 // give returns a tenant's secrets as variables for a program, whose output they are then hidden in.
 func (r *runSecrets) give(tenant *api.Tenant) []string {

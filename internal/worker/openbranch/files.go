@@ -28,7 +28,7 @@ func (b *Branch) argvOf(request *api.ExecRequest) (argv []string, isFileCall boo
 }
 
 // letFinishWriting comes before a write is killed. Either the write never gets the end of its input, and so leaves the
-// file alone, or it has had that, and is given time to finish.
+// file alone, or it has had that, and is given time to finish, or it would leave its partial file in the branch.
 func (b *Branch) letFinishWriting(ctx context.Context, c *command) {
 	p, hadAll := c.process, false
 	b.unlocked(func() {

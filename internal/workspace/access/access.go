@@ -34,7 +34,7 @@ func (r Rules) CanWrite(path string) bool {
 
 // CanRead reports whether the tenant may read path and everything under it, as it may under its write prefixes.
 func (r Rules) CanRead(path string) bool {
-	return len(r.Tenant.GetReadPrefixes()) == 0 || r.Operator || r.OwnsGitDir && Within(path, ".git") ||
+	return len(r.Tenant.GetReadPrefixes()) == 0 || r.Operator || r.OwnsGitDir && Within(path, ".git") || IsPartial(path) ||
 		withinAny(path, r.Tenant.ReadPrefixes) || withinAny(path, r.Tenant.WritePrefixes)
 }
 

@@ -7,6 +7,7 @@ package filecall
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -34,6 +36,7 @@ const (
 	byMount, byCalls = "mount", "socket"
 	workspace        = "/workspace"
 	bufferSize       = 1 << 20
+	maxLinks         = 40
 )
 
 // Arguments returns those that follow the binary's name.
@@ -60,8 +63,9 @@ func Main(arguments []string) int {
 	if err == nil {
 		return 0
 	}
-	if failure, isPath := err.(*fs.PathError); isPath { //nolint:errorlint // a wrapped one has more to say
-		err = failure.Err
+	switch err.(type) { //nolint:errorlint // a wrapped one has more to say
+	case *fs.PathError, *os.LinkError:
+		err = errors.Unwrap(err)
 	}
 	fmt.Fprintf(os.Stderr, "cannot %s %q: %v\n", verb, name, err)
 	switch {
@@ -90,8 +94,8 @@ func throughMount(verb, name string) error {
 	return err
 }
 
-// writeFile takes in all of the input first, so a caller that is lost halfway leaves the file as it was.
-// It then writes in place: a temporary file in the workspace could land.
+// writeFile replaces a file in one step, by one that cannot land until then. It takes in all of the input first, so a caller
+// that is lost halfway leaves nothing in the workspace.
 func writeFile(root *os.Root, name string) error {
 	spool, err := os.CreateTemp("/tmp", ".branchyard-write-")
 	if err == nil {
@@ -103,21 +107,51 @@ func writeFile(root *os.Root, name string) error {
 	if err != nil {
 		return fmt.Errorf("taking in its content: %w", err)
 	}
-	const replace = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
-	file, err := openRegular(root, name, replace)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = root.MkdirAll(path.Dir(name), 0o777); err == nil {
-			file, err = openRegular(root, name, replace)
-		}
+	name = followLinks(root, name)
+	former, err := openRegular(root, name, os.O_WRONLY)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
+	partial := access.PartialPrefix + rand.Text()
+	err = gather(root, partial, io.NewSectionReader(spool, 0, limits.FileSize), former)
+	if dir, _ := path.Split(name); err == nil && former == nil && dir != "" {
+		err = root.MkdirAll(dir, 0o777)
+	}
+	if err == nil {
+		err = root.Rename(partial, name)
+	}
+	if err != nil {
+		_ = root.Remove(partial) // it would not land anyway
+	}
+	return err
+}
+
+// followLinks returns the name at which a chain of links ends. Opening it reports a loop, or a link out of the workspace.
+func followLinks(root *os.Root, name string) string {
+	for range maxLinks {
+		target, err := root.Readlink(name)
+		if err != nil || path.IsAbs(target) {
+			break
+		}
+		dir, _ := path.Split(name)
+		name = dir + target // a ".." may follow a link, so this is not cleaned
+	}
+	return name
+}
+
+// gather makes a new file, with the permissions of a former one if there is any.
+func gather(root *os.Root, name string, content io.Reader, former *os.File) error {
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
-	_, err = copyAll(file, io.NewSectionReader(spool, 0, limits.FileSize))
-	if err := cmp.Or(err, file.Close()); err != nil {
-		return fmt.Errorf("it may now hold only a part of its content: %w", err)
+	if _, err = copyAll(file, content); err == nil && former != nil {
+		var info fs.FileInfo
+		if info, err = former.Stat(); err == nil {
+			err = file.Chmod(info.Mode())
+		}
 	}
-	return nil
+	return cmp.Or(err, file.Close())
 }
 
 func takeInput(to io.Writer, most int64) error {
@@ -129,7 +163,7 @@ func takeInput(to io.Writer, most int64) error {
 }
 
 func openRegular(root *os.Root, name string, flags int) (*os.File, error) {
-	file, err := root.OpenFile(name, flags|syscall.O_NONBLOCK, 0o666) // a pipe would wait
+	file, err := root.OpenFile(name, flags|syscall.O_NONBLOCK, 0) // a pipe would wait
 	if err != nil {
 		return nil, err
 	}

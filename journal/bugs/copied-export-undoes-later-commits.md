@@ -1,0 +1,7 @@
+# A copy of an exported folder undid later commits
+
+- **Who found it.** The note's author had foreseen it. A tester, a model that wrote none of the code, showed it.
+- **How it showed.** Importing a `cp -r` of an export, or the export itself as another user, put back every file that had been committed since.
+- **Cause.** The note belongs to one folder and one user.
+- **Fix.** Such a folder is [recognised, and given a note](../importing-an-exported-folder.md#copies).
+- **Test.** The script of this name.
