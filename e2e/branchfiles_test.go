@@ -42,7 +42,8 @@ func cuttingProxy(t *testing.T, address string) string {
 type branchModel struct {
 	view          map[string]string
 	used, written map[string]bool
-	outdated      map[string]bool // a rival has changed them since the branch last moved
+	outdated      map[string]bool     // a rival has changed them since the branch last moved
+	missed        map[string][]string // what rivals have put there meanwhile
 }
 
 // moveTo returns the paths that the branch must be told of.
@@ -54,6 +55,7 @@ func (m *branchModel) moveTo(head map[string]string) (stale []string) {
 		delete(m.written, path)
 	}
 	clear(m.outdated)
+	clear(m.missed)
 	slices.Sort(stale)
 	return stale
 }
@@ -82,7 +84,7 @@ func TestABranchsFilesAreExactAndRecorded(t *testing.T) {
 	paths, head := []string{"a", "b", "-c d", "dir/e", "dir/f"}, c.workspaceFiles()
 	for story := range 8 {
 		branch := succeeds(lossy.Open(ctx, &api.RunSpec{}))(t)
-		m := &branchModel{maps.Clone(head), map[string]bool{}, map[string]bool{}, map[string]bool{}}
+		m := &branchModel{maps.Clone(head), map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string][]string{}}
 		read := func(path string) {
 			var got bytes.Buffer
 			err := branch.Read(ctx, path, &got)
@@ -98,7 +100,15 @@ func TestABranchsFilesAreExactAndRecorded(t *testing.T) {
 				snapshot := strings.TrimSpace(c.ok("branch", "snapshot", branch.ID))
 				succeeds(branch.Close(ctx))(t)
 				branch = succeeds(lossy.Open(ctx, &api.RunSpec{FromSnapshot: snapshot}))(t)
-			case m.outdated[path] && !m.used[path] && action < 11: // the branch may or may not have advanced past that change
+			case m.outdated[path] && !m.used[path] && action < 9: // the branch may have advanced past that change, and a read tells
+				var got bytes.Buffer
+				if _ = branch.Read(ctx, path, &got); slices.Contains(m.missed[path], got.String()) {
+					m.view[path] = got.String()
+				}
+				if m.view[path] == head[path] {
+					delete(m.outdated, path)
+				}
+				read(path)
 			case action < 4:
 				read(path)
 			case action < 8:
@@ -113,6 +123,7 @@ func TestABranchsFilesAreExactAndRecorded(t *testing.T) {
 				}
 			case action < 11:
 				head[path], m.outdated[path] = content(), true
+				m.missed[path] = append(m.missed[path], head[path])
 				succeeds(rival.Import(ctx, nil, filesOf(client.File{Path: path, Data: []byte(head[path])})))(t)
 			default:
 				if got, want := stalePaths(succeeds(branch.Refresh(ctx))(t).Stale), m.moveTo(head); !slices.Equal(got, want) {

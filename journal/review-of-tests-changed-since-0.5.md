@@ -27,3 +27,12 @@ Each verdict is that of a model that wrote none of the change.
 | --- | --- | --- |
 | `TestGitCases` | its body became `runGitCase` | as strict: the same commands run |
 | `excluded-file-lands-unseen`, `import-swallows-an-equal-addition`, `busy-trunk-loses-a-branchs-merge-base` | only their headers changed, and they are no longer expected to fail | stricter |
+
+## Requests, and limits on checks
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestAdviceForRunsThatOnlyRead` | replaced by `TestNoAdviceLetsAReaderLandOnAnOlderCopy` and `TestAdviceNamesAnOddFileExactly` | as strict: the advice that it required was wrong, and its check of escaping is kept |
+| `TestABranchsFilesAreExactAndRecorded` | it left a path alone once a rival had changed it unseen | weaker, since nothing judged a first read there. It now requires one of the versions that the path has had, and goes on from that |
+| the same | its log need only be text, and no longer short | as strict in effect, since the files are random bytes |
+| `check-passes-out-of-processes-without-cgroups` | only its header | as strict |
