@@ -15,3 +15,5 @@ But [a torn file landed](bugs/torn-write-lands.md). So it now fills a file whose
 Refusing to commit after a failed write was the other way, which a snapshot or an `apply` would have gone round. A kill still waits 4 s for a write that has all its input, so that little is left behind.
 
 Masking itself stays, and now says so: in `exec`'s reply, and in the receipt for `run` and `logs`.
+
+A long read was paced as a flood of output is. Without that, 200 MiB took 5.5 to 6.8 s, against 9.2 to 11.2, in turns on a busy machine. Answering only with whole windows gained nothing (7.6 to 8.4 s, against 8.0 to 8.3).

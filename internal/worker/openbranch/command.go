@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 const (
@@ -102,11 +103,11 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	}
 	l, c := b.link, &command{}
 	streams := [2]*stream{b.newStream(l, c, false), b.newStream(l, c, true)}
-	secrets := strings.Join(l.open.Secrets(), "\x00")
+	secrets, expected := strings.Join(l.open.Secrets(), "\x00"), 0
 	if isFileCall {
-		secrets, streams[0].masked = "", b.toCaller(l, c, false)
+		secrets, expected, streams[0].masked = "", limits.FileSize, b.toCaller(l, c, false)
 	}
-	pipes, err := sandbox.OpenPipes(l.tenant, hasInput, 0, streams[0], streams[1])
+	pipes, err := sandbox.OpenPipes(l.tenant, hasInput, expected, streams[0], streams[1])
 	if err != nil {
 		return fmt.Errorf("the worker cannot open the command's streams: %w", err)
 	}
