@@ -54,6 +54,9 @@ So it is about 4% of that check's CPU. The wall times are mostly the machine's n
 There were 11,600 stops: five for each task, and 3,200 for Go's preemption signals, which had been guessed to be most of them. The tracer's thread took 0.6 s, which the tenant is charged.
 The rest did not show in a profile, and is guessed to be the Go runtime's monitor, which an idle process wakes for each wait.
 
+A tester later added a stop before each deletion, and ran whole checks in turns with release 0.5. A cold `go test` took 25.0 and 20.7 s, against 24.0 and 23.5.
+Making and deleting 20,000 files took 2.1 and 2.6 s, against 1.5 and 1.2.
+
 ## What is left
 
 - A check whose scratch space or `/dev/shm` is under 128 MiB is slow throughout, and so is one that has asked for a descriptor of 8,192 or more. A `dd` of 300,000 single bytes then took 20 s, against 0.6.
