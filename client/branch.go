@@ -146,7 +146,7 @@ func (b *Branch) feed(ctx context.Context, call string, input io.Reader) error {
 	for {
 		if len(request.Data) == 0 && !request.Last {
 			count, err := input.Read(buffer)
-			if request.Data, request.Last = buffer[:count], err == io.EOF; err != nil && !request.Last { //nolint:errorlint // a wrapped one is a source that broke off
+			if request.Data, request.Last = buffer[:count], err == io.EOF; err != nil && !request.Last { // a wrapped one is from a source that broke off
 				return err
 			}
 		}
