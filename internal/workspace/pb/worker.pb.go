@@ -643,8 +643,9 @@ type Kept struct {
 	Renames []*Kept_Renames `protobuf:"bytes,7,rep,name=renames,proto3" json:"renames,omitempty"`
 	// The rest of the work, which no longer fits.
 	Dropped []*Dropped `protobuf:"bytes,8,rep,name=dropped,proto3" json:"dropped,omitempty"`
-	// The keys that the run read, if a build tool wrote any of its files. Those are current while none of these changes.
-	BuiltFrom     []uint64 `protobuf:"fixed64,30,rep,packed,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	// The paths that the run read, if a build tool wrote any of its files. Those are current while none of these changes.
+	// A listing is its directory with a final slash.
+	BuiltFrom     []string `protobuf:"bytes,30,rep,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,7 +750,7 @@ func (x *Kept) GetDropped() []*Dropped {
 	return nil
 }
 
-func (x *Kept) GetBuiltFrom() []uint64 {
+func (x *Kept) GetBuiltFrom() []string {
 	if x != nil {
 		return x.BuiltFrom
 	}
@@ -1370,7 +1371,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\arenames\x18\a \x03(\v2 .branchyard.cluster.Kept.RenamesR\arenames\x125\n" +
 	"\adropped\x18\b \x03(\v2\x1b.branchyard.cluster.DroppedR\adropped\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\x1e \x03(\x06R\tbuiltFrom\x1a\x1f\n" +
+	"built_from\x18\x1e \x03(\tR\tbuiltFrom\x1a\x1f\n" +
 	"\aRenames\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05pathsB\n" +
 	"\n" +
