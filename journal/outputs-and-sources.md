@@ -43,7 +43,16 @@ The first design stopped at the order after a move. These were missing, with the
 
 With those it passes 40,000 seeds, of which 1,500 run with the tests. On a cluster with the real `make`, 0 of 300 simpler stories end stale, against 4 with 0.5.
 
-An applied output is therefore built again, by every run until that gives other bytes, since equal ones do not land. A check that is only `make -q` fails an apply that has both an edit and its output.
+## Applied outputs
+
+At first an applied output was always as old as its fork. Every later run then built it again, since equal bytes do not land, and a check of `make -q` refused a right apply.
+Now kept changes list the paths that their run read, if they have an output. An apply compares those at the fork and at its own version. If all are the same, it makes the same reads and lands the files in their order.
+
+| option | why not |
+| --- | --- |
+| keep the keys of the reads, and ask the leader | Built. It passed the stories, and failed one run of its script: the leader forgets changes from before the oldest live fork, and calls such keys stale |
+| land an output that was built again with equal bytes | On paper. A run that only builds would commit, and conflict with every other |
+| make the applied edits as old as the outputs | On paper. A rival's output of the meantime would hide them |
 
 ## No time ahead of the clock
 
@@ -79,6 +88,6 @@ A store of 0.5 drops an age, and `verify` would find its rows different for good
 
 ## What is left
 
-- A source that only `make` rewrites is taken for an output. If a rival rebuilds meanwhile, its change is missed.
-- A check shows the files of one earlier commit with one time, so an output that its own commit left stale looks current there. A millisecond has no room for the order within every commit.
-- A read that a rule tolerates may have changed before the output lands.
+- **A source that only `make` rewrites,** if a rival rebuilds its output with no edit by hand, or if the agent commits after the refresh without building: [the bug](bugs/source-that-make-rewrites-stays-old.md).
+- **A committed folder as a target:** [the bug](bugs/folder-target-is-never-rebuilt.md).
+- An output that was imported or built by hand has no mark until `make` writes it, and behaves as after `git pull`.

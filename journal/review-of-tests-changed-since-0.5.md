@@ -13,6 +13,19 @@ Each verdict is that of a model that wrote none of the change.
 | `TestAMoveChangesNeitherWhatLandsNorWhatIsKept` | it stopped comparing rivals' diffs, and saves after each conflict on both sides | the first would have hidden a lost diff, so it now compares net lines, and 8,000 seeds pass. The second hides only the extra conflict that has its own expected failure |
 | `apply-fails-on-an-old-worker` and `old-worker-lands-half-of-dropped-work` | deleted with the translation for 0.4 | weaker, since nothing else gave a new worker's dropped work to an old one. The second is back for 0.5, with the first's three cases |
 
+## File times
+
+| test | change | verdict |
+| --- | --- | --- |
+| `edit-moves-time-back`, `TestTheTimeChangesWithTheContent`, and `kept.log` in `TestOrdinaryProgramsWorkInTheMount` | a later nanosecond, where they wanted a later second | weaker by the promise that was withdrawn, and by no more. The script still has a first merged edit after a creation and after a chmod. Within an attempt, `move-keeps-a-files-second` and two Go tests want the second |
+| `TestABranchOrdersItsFilesAsALocalFolderDoes` | in its model a chmod alone moves nothing | as strict, with the same seeds, and closer to a local folder |
+| `TestASnapshotsScratchFilesMoveToThePresentWithItsWrites` | a second passes before it reads a stored time | as strict: no assertion changed |
+| `TestQuickRewritesGetLaterTimesAndStayAtTheClock` | no lead | stricter: a time in the past must be followed by the clock's own |
+| `TestWritersWithinASecondOfEachOtherGetDifferentTimes` | two of five cases remain | the other three called a function that is gone. Its case `stored` is now trivial, since the old time is past. Following one that is ahead is covered by the test above |
+| `TestNoTwoWritesOnAWorkerShareATimeWhateverItsClockSays`, `BenchmarkIssue` | no future times; the benchmark went with their tree | as strict, and the pause is shorter |
+| three tests of `View` | new signatures, and the furthest version is halved, since a version has two places | stricter: no commit may be ahead of the clock |
+| `TestNoStaleOutputIsTakenForCurrent`, which is new | | too lenient: in a check its `make` rebuilt on equal times, which the real one does not, and it had no merge rule. Each hid a fault, and both are mended |
+
 ## Caches and failed sandboxes
 
 | test | change | verdict |

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -87,7 +86,7 @@ func (cv *commitValidator) rebase(submitted []*pb.Mutation) (mutations []*pb.Mut
 	}
 	s := cv.state
 	mutations = slices.Clone(submitted)
-	var afterOutputs int64
+	merger := filetime.Merger{Commit: submitted}
 	for i, m := range submitted {
 		if m.Op != pb.Mutation_EDIT_FILE {
 			continue
@@ -104,11 +103,7 @@ func (cv *commitValidator) rebase(submitted []*pb.Mutation) (mutations []*pb.Mut
 		if err != nil {
 			return nil, stale, fmt.Errorf("%q: %w", m.Key, err)
 		}
-		mutations[i] = &pb.Mutation{Op: m.Op, Key: m.Key, Mode: m.Mode, Edit: rebased, MtimeNs: m.MtimeNs, Age: m.Age}
-		if rebased.BaseVersion != m.Edit.BaseVersion && !m.Age.GetBuilt() { // the commit's outputs lack what it merged with
-			afterOutputs = cmp.Or(afterOutputs, filetime.AfterOutputs(submitted))
-			mutations[i].MtimeNs = max(m.MtimeNs, afterOutputs)
-		}
+		mutations[i] = merger.Rebased(m, rebased)
 	}
 	return mutations, stale, nil
 }

@@ -98,8 +98,9 @@ func (b *Branch) netEffects(unfinished bool) (*Effects, error) {
 			effects.Mutations = append(effects.Mutations, m)
 		}
 	}
-	s.gatherReads()
 	s.stampEffects()
+	s.validateSources()
+	s.gatherReads()
 	effects.Fork, effects.OwnMailboxes = b.version, b.data.ownNames()
 	effects.WritePrefixes = b.rules.Tenant.GetWritePrefixes()
 	effects.LoggedBytes += b.space.values

@@ -23,9 +23,11 @@ func (b *Branch) Keep(afford func(bytes int64) error) (kept *pb.Kept, ignored Ig
 	}
 	written := writtenNames(effects.Mutations)
 	kept = &pb.Kept{Fork: effects.Fork, OwnMailboxes: effects.OwnMailboxes, Renames: b.renamesAmong(written)}
+	builtFrom, namesBytes := b.builtFrom(effects)
+	kept.BuiltFrom = builtFrom
 	redone := b.redoneNames(effects.Mutations)
 	kept.Dropped = b.copyDropped(func(name string) bool { return !redone[name] || b.isOwed(name) })
-	if err := affordDropped(kept.Dropped, effects.LoggedBytes+effects.FileBytes, afford); err != nil {
+	if err := affordDropped(kept.Dropped, effects.LoggedBytes+effects.FileBytes+namesBytes, afford); err != nil {
 		return nil, ignored, err
 	}
 	contents := make(map[*pb.Mutation]Content, len(effects.Contents))

@@ -98,10 +98,12 @@ func (c oldReads) comparePaths() error {
 	return nil
 }
 
+// sameName compares what two listings say of an entry.
+func sameName(was, is *pb.Entry) bool {
+	return was.Name == is.Name && was.Kind == is.Kind && was.Mode&agent.ModeType == is.Mode&agent.ModeType
+}
+
 func (c oldReads) compareListings() error {
-	sameName := func(was, is *pb.Entry) bool {
-		return was.Name == is.Name && was.Kind == is.Kind && was.Mode&agent.ModeType == is.Mode&agent.ModeType
-	}
 	for _, e := range c.entries {
 		if !e.namesRead || c.doubted[keys.Names(e.path)] == nil {
 			continue

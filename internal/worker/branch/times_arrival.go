@@ -17,12 +17,12 @@ import (
 //  2. the rivals' files, in their order;
 //  3. the committed directories;
 //  4. its edits;
-//  5. the rivals' sources that have made a read stale.
+//  5. the rivals' sources that have made a read stale, or all of them if an output of its own will land.
 //
 // An output of its own also lands older than what the move brought, in case it is not built again.
 //
-// Steps 2 to 4 make the edits newer, and so cost a rebuild. They are left out if the rivals' files can stay older than
-// all of the branch's: it has looked at none of their outputs, and has none of its own that will land.
+// Steps 2 to 4 make the edits newer, and so cost a rebuild. They are left out if the branch has looked at none of the
+// rivals' outputs. Its own were then built from none, and may be their sources, as a version number that make wrote is.
 
 // An arrival times rivals' files: all of them if it is whole, or else the sources that are marked as updated.
 type arrival struct {
@@ -58,12 +58,13 @@ func (b *Branch) storedTime(path string, stored *pb.Entry) int64 {
 }
 
 func (b *Branch) isUpdated(path string) bool {
-	for ; path != ""; path = keys.Parent(path) {
+	for ; ; path = keys.Parent(path) {
 		if e := b.paths[path]; e != nil && e.updated {
 			return true
+		} else if path == "" {
+			return false
 		}
 	}
-	return false
 }
 
 // An ownWrite is what the branch had done at a path before a move. Its file is nil for a removal.
@@ -177,6 +178,9 @@ func (t timer) orderFiles() {
 			t.stamp(w.entry.file)
 			t.notice(w.entry.path)
 			retimed = true
+		case whole && w.isKept() && t.written[w.entry.name()]:
+			// This output may be a source of the rivals' outputs, which their own sources then have built again.
+			t.entryAt("").updated, retimed = true, true
 		case w.isDropped() && t.files[w.entry.path] == nil && !w.isBuilt(): // it is back at an older commit
 			w.entry.shownNs = t.nextTime()
 		}
@@ -209,7 +213,6 @@ func (t timer) partOutputs() (whole bool) {
 	for _, w := range t.own {
 		if w.isKept() && w.isBuilt() {
 			t.outdate(w.entry, current, current < filetime.After(t.seen))
-			whole = whole || t.written[w.entry.name()]
 		}
 	}
 	return whole

@@ -32,7 +32,7 @@ func (s *sealer) stampEffects() {
 	for _, m := range written {
 		e := s.paths[m.Key]
 		f, carried := e.file, e.file.carried
-		if !storesAges || m.Op == pb.Mutation_EDIT_FILE || m.Creates && !f.built && carried.Compare(renamedOutput) > 0 {
+		if !storesAges || !f.built && (m.Op == pb.Mutation_EDIT_FILE || m.Creates && carried.Compare(renamedOutput) > 0) {
 			carried = filetime.Stamp{}
 		}
 		if m.Age, m.MtimeNs = carried.Age(f.built && storesAges), carried.Ns; carried.Place == 0 {
@@ -46,6 +46,18 @@ func (s *sealer) stampEffects() {
 	s.orderBackdated(fresh)
 	for i, m := range fresh {
 		m.MtimeNs = filetime.Stored(first) + int64(i)*filetime.Step
+	}
+}
+
+// validateSources keeps a rule from tolerating a read, if an output lands as new. That would hide the change from make.
+func (s *sealer) validateSources() {
+	if !slices.ContainsFunc(s.effects.Mutations, isNewOutput) {
+		return
+	}
+	for e := range s.effects.spared {
+		if !e.changed && e.reliance == excusable {
+			s.rely(e, strict)
+		}
 	}
 }
 
@@ -64,16 +76,6 @@ func (s *sealer) orderBackdated(written []*pb.Mutation) {
 }
 
 func byTime(a, b *pb.Mutation) int { return cmp.Compare(a.MtimeNs, b.MtimeNs) }
-
-// KeptAs returns the Blob with the age of a change that was kept at a fork. An output is as old as that, since
-// nothing says which sources it was built from, or holds them still.
-func (blob Blob) KeptAs(change *pb.Mutation, fork uint64) Blob {
-	blob.built, blob.carried = change.Age.GetBuilt(), filetime.Carried(change.Age, change.MtimeNs)
-	if blob.built && blob.carried.Place == 0 {
-		blob.carried = filetime.Stamp{Place: filetime.After(fork), Ns: change.MtimeNs}
-	}
-	return blob
-}
 
 // takeAge gives a file that has just been put in place the age that it had elsewhere.
 func (b *Branch) takeAge(f *file, built bool, carried filetime.Stamp) {

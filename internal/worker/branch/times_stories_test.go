@@ -46,8 +46,10 @@ type story struct {
 	w       *branchtest.Workspace
 	options branch.Options
 	rules   makefile
-	serial  int
-	told    []string
+	// lands says that an apply with no misfit is committed, as the runtime does, and that the agent does not go on with it.
+	lands  bool
+	serial int
+	told   []string
 }
 
 func (s *story) check(err error) {
@@ -66,8 +68,6 @@ func (s *story) pause() {
 type program struct {
 	*story
 	fs branch.FS
-	// inCheck is set where the files of one commit share a time. It then takes an equal time as a newer one.
-	inCheck bool
 }
 
 func (s *story) program(b *branch.Branch, builds bool) program {
@@ -123,8 +123,7 @@ func (p program) make(target string, always bool) (want string) {
 	outdated := always || p.timeOf(target) == 0
 	for _, path := range prerequisites {
 		want += p.make(path, always)
-		lead := p.timeOf(path) - p.timeOf(target)
-		outdated = outdated || lead > 0 || lead == 0 && p.inCheck
+		outdated = p.timeOf(path) > p.timeOf(target) || outdated
 	}
 	if outdated {
 		p.write(target, want)
@@ -233,14 +232,24 @@ func (s *story) apply(from *branch.Branch) *branch.Branch {
 	for _, m := range kept.Mutations {
 		found, err := fork.Lookup(s.Context(), []string{m.Key}, true)
 		s.check(err)
-		err = b.Transplant(m.Key, branch.Stored(fork, m.Key, found[0]), branch.Bytes(m.Mode, m.Body.GetInline()).KeptAs(m, kept.Fork))
+		if before := branch.Stored(fork, m.Key, found[0]); m.Edit != nil {
+			err = b.TransplantEdit(before, m, kept.Fork)
+		} else {
+			err = b.Transplant(m.Key, before, branch.Bytes(m.Mode, m.Body.GetInline()).KeptAs(m, kept.Fork))
+		}
 		if errors.Is(err, branch.ErrDiverged) {
 			leftOut = append(leftOut, m.Key)
 		} else {
 			s.check(err)
 		}
 	}
-	b.TieRenames(kept)
+	if b.TieRenames(kept); len(leftOut) == 0 && s.lands {
+		s.check(branch.KeepCurrent(b, kept))
+		for range s.random.IntN(2) {
+			s.rival()
+		}
+		return s.land(b, s.random.IntN(2) == 0)
+	}
 	_, err = b.OweMisfits(kept, leftOut, leftOut)
 	s.check(err)
 	return b
@@ -255,9 +264,7 @@ func (s *story) land(b *branch.Branch, checked bool) *branch.Branch {
 			s.told = append(s.told, err.Error())
 			return s.branch()
 		}
-		tool := s.program(b, true)
-		tool.inCheck = true
-		tool.make(s.rules[0][0], false)
+		s.program(b, true).make(s.rules[0][0], false)
 	}
 	s.told = append(s.told, fmt.Sprint("conflicts: ", s.w.Commit(b)))
 	return s.branch()
@@ -283,10 +290,27 @@ func TestNoStaleOutputIsTakenForCurrent(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newStory(t, seed).play() })
+	}
+}
+
+func newStory(t *testing.T, seed uint64) *story {
+	w := branchtest.New(t, map[string]string{".gitignore": "i*\n", "a": "a", "b": "b", "src/stays": ""})
+	return &story{
+		T: t, random: rand.New(rand.NewPCG(seed, 0)), w: w, rules: makefiles[seed%uint64(len(makefiles))],
+		options: branch.Options{WriteTimes: &filetime.Issuer{Sleep: w.Pass}, Resumes: true},
+	}
+}
+
+func TestNoStaleOutputIsTakenForCurrentUnderMergeRules(t *testing.T) {
+	policies := []string{"", "path = 'out'", "path = '*'", "path = 'b'\nreaders = 'tolerate'"}
+	for seed := range uint64(1200) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			w := branchtest.New(t, map[string]string{".gitignore": "i*\n", "a": "a", "b": "b", "src/stays": ""})
-			s := story{T: t, random: rand.New(rand.NewPCG(seed, 0)), w: w, rules: makefiles[seed%uint64(len(makefiles))]}
-			s.options = branch.Options{WriteTimes: &filetime.Issuer{Sleep: w.Pass}, Resumes: true}
+			s := newStory(t, seed)
+			if policy := policies[seed%uint64(len(policies))]; policy != "" {
+				s.w.SetPolicy("[[merge]]\nrule = 'lines'\n" + policy)
+			}
+			s.lands = true
 			s.play()
 		})
 	}

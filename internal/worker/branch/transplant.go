@@ -51,8 +51,9 @@ func (b *Branch) Undo(path string, committed, former Blob) error {
 	return b.change("change", []string{path}, func() error { return b.transplant(path, &committed.file, &former.file, true) })
 }
 
-// TransplantEdit is Transplant for a change that is known as an edit.
-func (b *Branch) TransplantEdit(path string, before Blob, change *pb.Edit) error {
+// TransplantEdit is Transplant for an edit that was kept at a fork.
+func (b *Branch) TransplantEdit(before Blob, kept *pb.Mutation, fork uint64) error {
+	path, change := kept.Key, kept.Edit
 	return b.change("change", []string{path}, func() error {
 		if err := b.space.afford(before.size() + int64(edit.Size(change))); err != nil {
 			return err
@@ -68,7 +69,7 @@ func (b *Branch) TransplantEdit(path string, before Blob, change *pb.Edit) error
 		if err := b.holdEntriesSet(path, old, change); err != nil {
 			return err
 		}
-		after := Bytes(before.mode, edited.Bytes())
+		after := Bytes(before.mode, edited.Bytes()).KeptAs(kept, fork)
 		return b.transplant(path, &before.file, &after.file, false)
 	})
 }

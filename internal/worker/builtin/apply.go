@@ -129,6 +129,11 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, depended []string) error 
 		diverged.Names, leftOut = append(diverged.Names, dropped.Name), append(leftOut, branch.NameOfDropped(dropped))
 	}
 	diverged.Names = distinct(slices.Concat(depended, diverged.Names))
+	if len(diverged.Names) == 0 {
+		if err := branch.KeepCurrent(j.Branch, kept); err != nil {
+			return err
+		}
+	}
 	if j.Repairs {
 		var err error
 		if diverged.Stale, err = j.Branch.OweMisfits(kept, distinct(append(namesOfPaths(depended), leftOut...)), leftOut); err != nil {
@@ -270,7 +275,7 @@ func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, forkedAt uint
 	branch.FS{Branch: j.Branch}.Prefetch(paths)
 	for i, m := range group {
 		if before := branch.Stored(fork, m.Key, found[i]); m.Op == pb.Mutation_EDIT_FILE {
-			err = j.Branch.TransplantEdit(m.Key, before, m.Edit)
+			err = j.Branch.TransplantEdit(before, m, forkedAt)
 		} else {
 			err = j.Branch.Transplant(m.Key, before, branch.Bytes(m.Mode, m.Body.GetInline()).KeptAs(m, forkedAt))
 		}

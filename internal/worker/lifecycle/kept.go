@@ -60,6 +60,7 @@ func (s *session) copyWork() (*work, error) {
 		var checked *pb.Kept
 		checked, ignored, err = s.branch.Keep(afford)
 		kept.Fork, kept.Mutations, kept.OwnMailboxes = checked.GetFork(), checked.GetMutations(), checked.GetOwnMailboxes()
+		kept.BuiltFrom = checked.GetBuiltFrom()
 	}
 	if err != nil {
 		return nil, err

@@ -30,8 +30,31 @@ func Replacing(now int64, old *pb.Entry) int64 {
 	return old.MtimeNs + 1 + now%jitterRange
 }
 
-// AfterOutputs returns a time to store that is later than those of all the built files among some mutations.
-func AfterOutputs(mutations []*pb.Mutation) (ns int64) {
+// A Merger times the edits of one commit.
+type Merger struct {
+	Commit []*pb.Mutation
+
+	afterOutputs int64
+}
+
+// Rebased returns one of the commit's mutations with its edit moved past those that have been committed since.
+func (g *Merger) Rebased(m *pb.Mutation, edit *pb.Edit) *pb.Mutation {
+	rebased := &pb.Mutation{Op: m.Op, Key: m.Key, Mode: m.Mode, Edit: edit, MtimeNs: m.MtimeNs, Age: m.Age}
+	switch {
+	case edit.BaseVersion == m.Edit.BaseVersion:
+	case m.Age.GetBuilt(): // it is no older than what it merged with, which may be a person's edit
+		rebased.Age = &pb.Age{Built: true}
+	default: // the commit's outputs lack what it merged with
+		if g.afterOutputs == 0 {
+			g.afterOutputs = afterOutputs(g.Commit)
+		}
+		rebased.MtimeNs = max(m.MtimeNs, g.afterOutputs)
+	}
+	return rebased
+}
+
+// afterOutputs returns a time to store that is later than those of all the built files among some mutations.
+func afterOutputs(mutations []*pb.Mutation) (ns int64) {
 	for _, m := range mutations {
 		if m.Age.GetBuilt() {
 			ns = max(ns, m.MtimeNs)

@@ -15,12 +15,7 @@ type Rename struct {
 
 // Renamed returns the time of a committed file at a new path. It is odd, so it is not one that was stored for that
 // path, and passes no other file's.
-func (v *View) Renamed(ns int64) int64 {
-	if v.checkout != nil { // it shows no stored times, and has no gaps
-		return ns
-	}
-	return ns | 1
-}
+func (v *View) Renamed(ns int64) int64 { return ns | 1 }
 
 // Allows reports whether the file that was committed at from may keep its time. The files of an import share one,
 // so it may not if another of them has been shown in its place. A nil Issuer allows all.

@@ -32,7 +32,7 @@ type View struct {
 	// latest is the latest time so far, and firstChange is zero until the branch has changed something.
 	latest, firstChange int64
 	// checkout is set if the files are shown as just checked out.
-	checkout *checkout
+	checkout bool
 }
 
 // Begin returns the view of a branch that begins now, at a version.
@@ -52,7 +52,7 @@ func Resume(now, firstChange int64, version uint64) View {
 // for that. A file that arrives then has a later second than the one that it replaces, with no wait.
 func (v *View) LeaveSecond() {
 	ns := v.beganNs - v.beganNs%int64(time.Second) - v.beganNs%jitterRange // as in Resume
-	if place, last, shown := v.spans.Max(); !shown || last.last+v.position(v.beganAt)+lateRoom-v.position(place) <= ns {
+	if place, last, shown := v.spans.Max(); !shown || last.last+v.end()-v.position(place) <= ns {
 		v.beganNs = ns
 	}
 }
@@ -64,9 +64,6 @@ type span struct{ first, last, shift int64 }
 // since a second call may give another.
 func (v *View) Committed(stamp Stamp) int64 {
 	place, storedNs := stamp.Place, stamp.Ns
-	if v.checkout != nil {
-		return v.checkout.timeOf(place)
-	}
 	own, known := v.spans.Get(place)
 	wanted := storedNs + own.shift
 	if known && own.first <= wanted && wanted <= own.last {
@@ -78,6 +75,9 @@ func (v *View) Committed(stamp Stamp) int64 {
 		shown = min(max(wanted, min(before.ns+before.room/2, own.first)), max(behind.ns-behind.room/2, own.last))
 		own.first, own.last = min(own.first, shown), max(own.last, shown)
 	} else {
+		if v.checkout {
+			wanted = v.beganNs + v.position(place) - v.end()
+		}
 		shown = min(max(wanted, before.ns+before.room), behind.ns-behind.room)
 		own = span{shown, shown, shown - storedNs}
 	}
@@ -91,7 +91,7 @@ type neighbour struct{ ns, room int64 }
 func (v *View) neighbours(place Place) (before, behind neighbour) {
 	const far = 1 << 62
 	position := v.position(place)
-	before.ns, behind = -far, neighbour{v.beganNs, max(1, v.position(v.beganAt)+lateRoom-position)}
+	before.ns, behind = -far, neighbour{v.beganNs, max(1, v.end()-position)}
 	v.spans.Descend(place-min(place, 1), func(other Place, s span) bool {
 		if other < place {
 			before = neighbour{s.last, max(1, position-v.position(other))}
@@ -112,11 +112,21 @@ func (v *View) neighbours(place Place) (before, behind neighbour) {
 
 // position returns where a commit would lie if all were as close together as they may be.
 func (v *View) position(place Place) int64 {
-	if place <= v.beganAt {
+	if v.checkout {
+		return checkoutPosition(int64(place - v.beganAt))
+	} else if place <= v.beganAt {
 		return int64(place) * spacing
 	}
 	late := int64(place - v.beganAt)
 	return int64(v.beganAt)*spacing + lateRoom*late/(late+latePlaces)
+}
+
+// end returns the position of the view's beginning, which no commit reaches.
+func (v *View) end() int64 {
+	if v.checkout {
+		return checkoutRoom + lateRoom
+	}
+	return v.position(v.beganAt) + lateRoom
 }
 
 // Write returns the time of a write that a branch makes now. It is later than every time so far.

@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -112,14 +113,14 @@ func (w *Workspace) apply(commit *branch.Effects, held []keys.Key) []*pb.Stale {
 		return stale
 	}
 	version, before := uint64(len(w.versions)), w.versions[len(w.versions)-1]
-	mutations := slices.Clone(commit.Mutations)
+	mutations, merger := slices.Clone(commit.Mutations), filetime.Merger{Commit: commit.Mutations}
 	for i, m := range mutations {
 		if m.Op == pb.Mutation_EDIT_FILE {
 			rebased, err := w.histories[m.Key].Rebase(m.Edit)
 			if err != nil {
 				return []*pb.Stale{{Key: keys.File(m.Key), Version: before.files[m.Key].Version}}
 			}
-			mutations[i] = &pb.Mutation{Op: m.Op, Key: m.Key, Edit: rebased}
+			mutations[i] = merger.Rebased(m, rebased)
 		}
 	}
 	after := before.clone()

@@ -57,8 +57,8 @@ func (s *state) apply(m *pb.Mutation, version uint64) error {
 		s.files[m.Key].Age = m.Age
 	case pb.Mutation_EDIT_FILE:
 		content, err := edit.Apply(rope.New(old.Content), m.Edit)
-		s.put(m.Key, old.Mode, old.MtimeNs+1, content.Bytes(), version)
-		s.files[m.Key].BaseVersion = old.BaseVersion
+		s.put(m.Key, old.Mode, m.MtimeNs, content.Bytes(), version)
+		s.files[m.Key].BaseVersion, s.files[m.Key].Age = old.BaseVersion, m.Age
 		return err
 	case pb.Mutation_DELETE_FILE:
 		if old == nil {
