@@ -18,7 +18,7 @@ The first half is in `findScratch`, which every commit, diff, search and snapsho
 ## What counts
 
 - **A copy** has a `.git` file, a remote, or has fetched. A bare `git init`, as `rails new` runs it, has only the agent's own files. Those landed in 0.5, and still do.
-  A folder that has committed files is no copy either: git goes into it, and making its new files scratch would land half an update.
+  A clone in a folder that has committed files is no copy either: git goes into it, and making its new files scratch would land half an update.
 - **An edit** is a difference from the trunk's or fetched commit that the tree's own commits rest on. The index cannot say that, since it forgets at each commit. The reflogs [tell which commits are its own](bugs/own-commit-passes-for-fetched.md). A push counts as a copy only if the remote is no local path.
 - **The workspace has it** if its file has the change, or one of the commits that lead to its `HEAD` does. Ancestry alone fails after a refresh, which gives those commits new ids, and after a pick or a patch.
 - **An ignored work tree** is judged too, since agents' own guides say to ignore that folder. An ignored clone is not: builds download and patch those.

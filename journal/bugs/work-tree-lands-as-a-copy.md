@@ -8,4 +8,6 @@
 
 **Fix.** [Such a folder is scratch, and an edit that is only there aborts the run](../nested-work-trees.md).
 
-**Test.** `faults/git/work-tree-lands-as-a-copy.sh`, `faults/git/nested-repository-loses-work.sh` and `TestRandomNestedTreesLandNoCopyAndLoseNoEdit`.
+At first the copy still landed if the folder had committed files, as when a refresh brought in a rival's. A tester found that. A work tree is now scratch in any folder.
+
+**Test.** `faults/git/work-tree-lands-as-a-copy.sh`, `faults/git/rivals-file-makes-a-work-tree-land.sh`, `faults/git/nested-repository-loses-work.sh` and `TestRandomNestedTreesLandNoCopyAndLoseNoEdit`.

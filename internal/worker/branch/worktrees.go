@@ -16,7 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// A NestedTree is a new directory that git has filled from a repository: a work tree, a clone or a submodule.
+// A NestedTree is a directory that git has filled from a repository: a work tree, or a new clone or submodule.
 // Its files are copies, so they are scratch. Package nested finds the edits among them.
 type NestedTree struct {
 	Dir string
@@ -72,10 +72,10 @@ func findWorkTrees(b *Branch) (*workTrees, error) {
 		if !isGitDir || !e.changed || gitignore.InGitDir(dir) {
 			continue
 		}
-		if top := b.paths[dir]; top != nil && top.dir && top.base.GetKind() != pb.Entry_DIRECTORY { // git too goes into a tracked one
+		if top := b.paths[dir]; top != nil && top.dir {
 			if tree, err := w.open(top, e); err != nil {
 				return nil, err
-			} else if tree != nil {
+			} else if tree != nil && (tree.IsLinked() || top.base.GetKind() != pb.Entry_DIRECTORY) { // a clone may update a vendored one
 				w.byDir[dir] = &workTree{NestedTree: *tree}
 			}
 		}
