@@ -26,6 +26,8 @@ new)
 	keeps "$cloned; git tag -a v2 -m v2; git reset --hard HEAD~" +mine
 	keeps "$cloned; git remote add far https://example.com/lib; git push origin side" +mine
 	keeps "$linked; git fetch . w:other" +mine
+	keeps 'echo mine >>.gitignore; git commit -am Mine; git worktree add w; git reset --hard HEAD~' +mine
+	keeps 'git switch -c side; echo mine >>.gitignore; git commit -am Mine; git switch main; git worktree add w side' +mine
 	keeps "$linked; cd ..; git fetch ./w w" +mine
 	lands "$cloned; git config url./tmp/lib.insteadOf https://example.com/lib; git remote set-url origin https://example.com/lib; git push origin side" "$plain"
 	;;

@@ -26,6 +26,7 @@ var (
 var (
 	anyAction  = lazy.Regexp(``)
 	committing = lazy.Regexp(`^commit[ :]`)
+	leaving    = lazy.Regexp(`^(reset|checkout): `)
 	making     = lazy.Regexp(`^(commit|cherry-pick|revert|am)[ :]|^[^:]* \((pick|reword|edit|squash|fixup|merge|continue)\): |: Merge made by `)
 	arriving   = lazy.Regexp(`^(clone|fetch|pull)[ :]|^checkout: .* to FETCH_HEAD$`)
 	pushing    = lazy.Regexp(`^update by push$`)
@@ -90,11 +91,27 @@ func (r *repository) findFetched() {
 	for _, id := range arrived {
 		r.addFetched(id)
 	}
-	if r.IsLinked() { // what was committed in the workspace is no edit of this tree's, even once it has been amended there
-		for _, id := range r.logged(r.CommonDir+"/logs/HEAD", committing) {
+	if r.IsLinked() {
+		for _, id := range r.workspaceCommits() {
 			r.fetched[id] = true
 		}
 	}
+}
+
+// workspaceCommits returns those made in the workspace since it last left a commit behind. They are no edit of a work
+// tree's, even once they have been amended there.
+func (r *repository) workspaceCommits() (ids []gitformat.ID) {
+	var head gitformat.ID
+	for _, line := range logLine().FindAllSubmatch(r.file(r.CommonDir+"/logs/HEAD"), -1) {
+		next := parseID(string(line[1]))
+		if committing().Match(line[2]) {
+			ids = append(ids, next)
+		} else if next != head && leaving().Match(line[2]) {
+			ids = nil
+		}
+		head = next
+	}
+	return ids
 }
 
 // wasCheckedOut reports whether git has written a commit's files in this tree.
