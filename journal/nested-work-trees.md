@@ -30,3 +30,13 @@ They were first kept under the tree's paths, and a repair then had to write the 
 ## What failed
 
 The first version read the trunk through the repository that git uses. Loading a directory there can record a read, and a sealed branch holds such a call until its verdict, so an open branch's commit hung. The generator's sixth seed found it. `gitrepo.Peek` loads directories apart.
+
+## What it costs
+
+Release 0.5 and a later build with this change took turns on three cores of a busy machine, three times each. The project had 2,000 files. The build has every other change of its day too, and the differences are within the noise.
+
+| run | 0.5, ms | then, ms | worker's CPU in 0.5, ms | then, ms |
+| --- | --- | --- | --- | --- |
+| writes one file | 24 to 33 | 23 to 28 | 2.5 to 3.4 | 2.7 to 3.0 |
+| writes one, and runs `git status` | 84 to 100 | 95 to 103 | 38 to 46 | 43 to 44 |
+| makes 10,000 files | 1,323 to 1,586 | 1,251 to 1,352 | 1,350 to 1,550 | 1,310 to 1,370 |

@@ -8,7 +8,7 @@
 
 **Fix.** The reflogs say what has arrived, and whether git wrote `HEAD`'s files. LFS content is compared with its pointer's hash.
 
-**Still open.** The worker reads no SHA-256 repository, no `working-tree-encoding` and no objects outside the workspace. Nor can it tell a pick whose conflict was resolved from an edit that was never taken.
+**Still open.** The worker reads no SHA-256 repository, no `working-tree-encoding`, no objects outside the workspace and no version that `retain` has dropped. Nor can it tell a pick whose conflict was resolved from an edit that was never taken.
 Matching commits by author and time was ruled out on paper, since an amended commit in the work tree has those too, and would be lost. These runs keep their changes.
 
-**Test.** `faults/git/unedited-clone-aborts-a-run.sh`. Its cases `unreadable` and `resolved` are expected to fail.
+**Test.** `faults/git/unedited-clone-aborts-a-run.sh`. Its cases `unreadable`, `resolved` and `retain` are expected to fail.
