@@ -57,7 +57,7 @@ var tenantFields = map[string]string{
 
 func newTenantSet() *cobra.Command {
 	tenant := &api.Tenant{}
-	var check string
+	var check, setup string
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "set NAME",
@@ -86,6 +86,7 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.BoolVar(&tenant.AllowApply, "allow-apply", false, "let it land kept changes whose reads were not validated")
 	flags.BoolVar(&tenant.DryRunsOnly, "dry-runs-only", false, "let it make only dry runs, so that only the operator lands its work")
 	flags.StringVar(&check, "required-check", "", "a shell command that must pass in each branch before it lands")
+	flags.StringVar(&setup, "check-setup", "", "a shell command that fills /cache for its checks; the result is kept while all that it read is unchanged")
 	flags.StringArrayVar(&tenant.AllowHosts, "allow-host", nil, "a host that its runs may reach through the proxy (repeatable)")
 	flags.StringArrayVar(&tenant.Secrets, "secret", nil, "give its runs NAME=VALUE, or NAME from this environment, masked in output (repeatable)")
 	flags.StringVar(&tenant.Image, "image", "", "the image that its sandboxes have as their root, in place of --rootfs")
@@ -99,6 +100,7 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 			return UsageError("--max-timeout must be between 0 and %v", limits.MaxTimeout)
 		}
 		tenant.Name, tenant.RequiredCheck, tenant.MaxTimeoutMs = c.Operands[0], shell(check), uint32(timeout.Milliseconds())
+		tenant.CheckSetup = shell(setup)
 		for _, list := range []*[]string{&tenant.ReadPrefixes, &tenant.WritePrefixes, &tenant.AllowHosts, &tenant.Secrets} {
 			*list = slices.DeleteFunc(*list, func(item string) bool { return item == "" })
 		}

@@ -55,6 +55,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	command.CacheBytes = c.Tenant.CacheBytes
 	if check, ok := c.Socket.(lifecycle.CheckSocket); ok {
 		server.Refused, command.Refused, command.ColdCache = check.Refused, check.Refused, true
+		command.CacheToFill, command.CacheUnder = c.Cache.Fill, c.Cache.Under
 		command.Pausing = nil // it takes no snapshot, and has a tracer already
 	}
 	if c.Image != "" {

@@ -23,6 +23,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/searchclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/worker/checksetup"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/worker/images"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
@@ -101,6 +102,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
+	w.host.Setups = &checksetup.Keeper{Caches: w.runner.Caches()}
 	w.host.Lengths = new(lifecycle.AttemptLengths)
 	w.host.WriteTimes = &filetime.Issuer{Sleep: time.Sleep}
 	w.host.GitCache = gitrepo.NewCache(cacheBytes(memoryBytes) / cachePerGitCache)

@@ -92,7 +92,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 			agent.AttemptVariable + "=" + strconv.Itoa(int(s.attempt.Load().Attempt)),
 		}),
 	}
-	command.Room = s.room
+	command.Room, command.Cache = s.room, s.cache
 	command.AllowedHosts = func() []string { return s.currentTenant().AllowHosts }
 	if !isAgent {
 		var err error

@@ -20,11 +20,12 @@ type checkoutSocket struct {
 
 var _ agent.History = checkoutSocket{}
 
-// newCheckoutSocket must be called before the check has changed anything.
-func (s *session) newCheckoutSocket() (Socket, error) {
-	checkout, err := branch.NewCheckout(s.branch)
-	if s.checkout = checkout; err == nil {
-		err, s.earlierTally = checkout.Withdraw(s.earlierTally), nil
+// newCheckoutSocket must first be called before the check, or its set-up, has changed anything.
+func (s *session) newCheckoutSocket() (_ Socket, err error) {
+	if s.checkout == nil {
+		if s.checkout, err = branch.NewCheckout(s.branch); err == nil {
+			err, s.earlierTally = s.checkout.Withdraw(s.earlierTally), nil
+		}
 	}
 	if errors.Is(err, branch.ErrReceived) {
 		detail := "A later check changed what an earlier one had seen, and that cannot run again: " + branch.ErrReceived.Error() + ". Nothing was committed."
@@ -35,16 +36,23 @@ func (s *session) newCheckoutSocket() (Socket, error) {
 		Version: s.branch.Origin() + 1, UnixNs: s.host.Clock.Now().UnixNano(),
 		Run: s.spec.Id, Tenant: s.spec.Tenant, Message: receipt.Message, Author: receipt.Author,
 	}
-	return checkoutSocket{checkSocket{openSocket{socket{s.branch, s}}}, checkout, commit}, err
+	return checkoutSocket{checkSocket{openSocket{socket{s.branch, s}}}, s.checkout, commit}, err
 }
 
 func (k checkoutSocket) Trunk() (version uint64, checking bool, err error) {
+	k.checkout.SeeHistory()
 	return k.commit.Version - 1, true, nil
+}
+
+func (k checkoutSocket) InTrunk(path string) (bool, error) {
+	k.checkout.SeeHistory()
+	return k.socket.InTrunk(path)
 }
 
 // Log gives the run's commit a page of its own. It is there even if the run changes no file, so that HEAD~1 is
 // always the head.
 func (k checkoutSocket) Log(newest uint64, limit int, paths []string) ([]agent.Commit, uint64, error) {
+	k.checkout.SeeHistory()
 	if newest < k.commit.Version {
 		return k.socket.Log(newest, limit, paths)
 	}
@@ -62,6 +70,7 @@ func (k checkoutSocket) Log(newest uint64, limit int, paths []string) ([]agent.C
 }
 
 func (k checkoutSocket) Changed(version uint64) ([]string, error) {
+	k.checkout.SeeHistory()
 	switch version {
 	case agent.Uncommitted:
 		return k.checkout.ChangedFiles()
@@ -72,6 +81,7 @@ func (k checkoutSocket) Changed(version uint64) ([]string, error) {
 }
 
 func (k checkoutSocket) Sides(version uint64, path string) (before, after agent.Side, err error) {
+	k.checkout.SeeHistory()
 	switch version {
 	case agent.Uncommitted:
 		return k.checkout.ChangedFile(path)

@@ -23,6 +23,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/worker/checksetup"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -51,6 +52,8 @@ type Host struct {
 	Searches Searches
 	// Without GitCache, a branch has no git repository.
 	GitCache *gitrepo.Cache
+	// Setups is needed only for tenants that have a set-up step.
+	Setups *checksetup.Keeper
 	// Without WriteTimes, only the clock keeps the times of two branches apart.
 	WriteTimes *filetime.Issuer
 	// Without Lengths, no acceptance is deferred.
@@ -129,6 +132,8 @@ type Command struct {
 	// Mount is nil if the program needs only the socket.
 	Mount  *branch.Branch
 	Socket Socket
+	// Cache is for a check, or its set-up.
+	Cache CheckCache
 	// HasScratch says that the socket has folders to put in the sandbox first.
 	HasScratch bool
 	// Open is set if the program is the supervisor of an open branch.
@@ -141,6 +146,9 @@ type Command struct {
 	// That returns limits.ErrOutgrown if the program has lost a process to its Room.
 	ScratchChecked func(check func() error)
 }
+
+// A CheckCache names the folder that a set-up step is to Fill as its /cache, or the one that lies Under a check's.
+type CheckCache struct{ Fill, Under string }
 
 // Socket is what a command may call.
 type Socket interface {

@@ -41,6 +41,8 @@ type session struct {
 	entered time.Time
 	// checkout is set if the session runs a check.
 	checkout *branch.Checkout
+	// cache is that of the check's next command.
+	cache CheckCache
 	// checkedUnder names the settings by which the checks were last listed.
 	checkedUnder *pb.CheckedUnder
 	// unanswered is the first command that could not tell the check what it would in a clone.

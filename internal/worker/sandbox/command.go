@@ -63,6 +63,9 @@ type Command struct {
 	CacheBytes uint64
 	// ColdCache gives it an empty cache of its own, in place of the one that the tenant's agents share.
 	ColdCache bool
+	// With that, CacheToFill may name the folder, which then outlasts the command. Or CacheUnder may name one that the
+	// cache starts as a copy of.
+	CacheToFill, CacheUnder string
 }
 
 // A Probe samples a running command. Without cgroups it finds one that sleeps and holds nothing.

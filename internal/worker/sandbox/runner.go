@@ -115,13 +115,24 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	defer cancel(nil)
 	defer context.AfterFunc(r.ctx, func() { cancel(nil) })()
 	shape, user := shapeOf(command), &buildcache.User{Stop: cancel}
-	if command.ColdCache {
+	if command.CacheToFill != "" {
+		defer r.caches.Watch(command.CacheToFill, command.Tenant, command.CacheBytes, user)()
+		shape.ownCache = command.CacheToFill
+	} else if command.ColdCache {
 		path, discard, err := r.caches.Private(command.Tenant, command.CacheBytes, user)
 		if err != nil {
 			return Result{}, err
 		}
 		defer discard()
 		shape.ownCache = path
+	}
+	if command.CacheUnder != "" {
+		work, err := r.caches.NewFolder()
+		if err != nil {
+			return Result{}, err
+		}
+		defer r.caches.Discard(work)
+		shape.cacheUnder, shape.cacheWork = command.CacheUnder, work
 	}
 	s, leaveCache, err := r.acquire(ctx, shape, command, user)
 	switch {
@@ -177,6 +188,9 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 
 // Groups returns the tenants' CPU groups, for weights and usage.
 func (r *Runner) Groups() *cgroup.Tree { return r.groups }
+
+// Caches returns the folders that sandboxes have at /cache.
+func (r *Runner) Caches() *buildcache.Caches { return r.caches }
 
 // TrimIdle discards idle sandboxes until they hold no more than some bytes of memory.
 func (r *Runner) TrimIdle(keptBytes int64) { r.pool.shrink(keptBytes) }

@@ -27,6 +27,8 @@ type shape struct {
 	mount, proxy, isImage     bool
 	// ownCache is a folder, if the sandbox serves one command with a cold cache.
 	ownCache string
+	// cacheUnder and cacheWork are as in confine.Setup.
+	cacheUnder, cacheWork string
 	// watched is set if that command must hear of the limits that it meets.
 	watched bool
 }
@@ -97,7 +99,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		}
 	}
 	if shape.ownCache != "" {
-		setup.Cache = shape.ownCache
+		setup.Cache, setup.CacheUnder, setup.CacheWork = shape.ownCache, shape.cacheUnder, shape.cacheWork
 	} else if setup.Cache, err = r.caches.Shared(shape.tenant); err != nil {
 		return nil, err
 	}

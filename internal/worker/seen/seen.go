@@ -67,6 +67,14 @@ func (r *Record) HoldsOn(checkout *branch.Checkout) (holds bool, shown Digest, e
 	return shown == r.digest, shown, nil
 }
 
+// WrittenBytes is how much SaveWrites gives.
+func (r *Record) WrittenBytes() (bytes int64) {
+	for _, write := range r.observed.Writes {
+		bytes += write.Size
+	}
+	return bytes
+}
+
 // SaveWrites copies the bytes of the step's files, from the checkout that it ran on.
 func (r *Record) SaveWrites(checkout *branch.Checkout, to io.Writer) error {
 	for _, write := range r.observed.Writes {

@@ -38,7 +38,7 @@ func UnquoteSettings(tenant *api.Tenant) {
 
 func respell(tenant *api.Tenant, spell func(string) string) {
 	tenant.Rootfs = spell(tenant.Rootfs)
-	for _, list := range [][]string{tenant.ReadPrefixes, tenant.WritePrefixes, tenant.RequiredCheck, tenant.AllowHosts, tenant.Secrets} {
+	for _, list := range [][]string{tenant.ReadPrefixes, tenant.WritePrefixes, tenant.RequiredCheck, tenant.CheckSetup, tenant.AllowHosts, tenant.Secrets} {
 		for i, text := range list {
 			list[i] = spell(text)
 		}

@@ -54,10 +54,15 @@ func Find(images []*api.Image, name, tenant string) (*api.Image, error) {
 	return nil, fmt.Errorf("there is no image %.200q for the tenant %q: see `branchyard image list`", name, tenant)
 }
 
-// SandboxDigest changes with whatever a tenant's settings put in a sandbox: its root, its secrets and its hosts.
+// SandboxDigest changes with whatever a tenant's settings put in a sandbox: its root, its secrets, its hosts and what
+// its set-up step leaves. A worker of release 0.5 knows of no such step, so no check of its then counts.
 func SandboxDigest(images []*api.Image, tenant *api.Tenant) []byte {
 	root, _ := Find(images, tenant.Image, tenant.Name) // most tenants have none
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", root.GetDigest(), tenant.Rootfs, tenant.Secrets, tenant.AllowHosts))
+	settings := fmt.Appendf(nil, "%q %q %q %q", root.GetDigest(), tenant.Rootfs, tenant.Secrets, tenant.AllowHosts)
+	for _, word := range tenant.CheckSetup {
+		settings = fmt.Appendf(settings, " %q", word)
+	}
+	digest := sha256.Sum256(settings)
 	return digest[:]
 }
 

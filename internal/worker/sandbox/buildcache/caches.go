@@ -1,7 +1,7 @@
 // Package buildcache keeps the folders that sandboxes have at /cache.
 //
 // A tenant's agents share one folder. A check gets an empty one, which is deleted after it: it runs the workspace's code,
-// so nothing that it leaves is known to be true.
+// so nothing that it leaves is known to be true. Package checksetup keeps what may lie under that.
 //
 // Nothing is ever removed from a folder that a program uses. To trim a cache, the files that stay are copied into a
 // new folder, which later programs get. The old one is deleted when its last user has ended.
@@ -96,10 +96,12 @@ func (c *Caches) tenant(name string, limit uint64) *tenant {
 		t = &tenant{detached: map[*folder]bool{}}
 		c.tenants[name] = t
 	}
-	t.limit = int64(min(cmp.Or(limit, limits.DefaultCacheBytes), 1<<56))
+	t.limit = boundOf(limit)
 	t.schedule.used = true
 	return t
 }
+
+func boundOf(limit uint64) int64 { return int64(min(cmp.Or(limit, limits.DefaultCacheBytes), 1<<56)) }
 
 func (c *Caches) sharedPath(tenant string) string {
 	return filepath.Join(c.Dir, cgroup.FolderName(tenant))
@@ -146,20 +148,27 @@ func resetAccess(path string) {
 
 // Private returns an empty folder for one program. It is deleted once discard has been called.
 func (c *Caches) Private(tenant string, limit uint64, user *User) (path string, discard func(), err error) {
-	path = c.temporaryPath()
-	if err := MakeForAgents(path); err != nil {
-		return "", nil, errors.Join(err, Remove(path))
+	if path, err = c.NewFolder(); err != nil {
+		return "", nil, err
 	}
+	done := c.Watch(path, tenant, limit, user)
+	return path, func() {
+		done()
+		c.Discard(path)
+	}, nil
+}
+
+// Watch bounds a folder that one program writes to, until done is called.
+func (c *Caches) Watch(path, tenant string, limit uint64, user *User) (done func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t, f := c.tenant(tenant, limit), &folder{path: path, users: map[*User]bool{user: true}}
 	t.detached[f] = true
-	return path, func() {
+	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(t.detached, f)
-		c.unused = append(c.unused, path)
-	}, nil
+	}
 }
 
 // MakeForAgents makes a folder that sandboxes' programs own.

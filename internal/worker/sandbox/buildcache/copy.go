@@ -27,12 +27,11 @@ type copier struct {
 
 // copy returns a new folder that has the kept parts of a cache.
 func (c *Caches) copy(from *os.Root, selection *part, room int64) (string, error) {
-	path := c.temporaryPath()
-	err := MakeForAgents(path)
-	var to *os.Root
-	if err == nil {
-		to, err = os.OpenRoot(path)
+	path, err := c.NewFolder()
+	if err != nil {
+		return "", err
 	}
+	to, err := os.OpenRoot(path)
 	if err == nil {
 		err = (&copier{room, maxRetries}).copyEntries(from, to, selection, 0)
 		to.Close()

@@ -3,6 +3,7 @@ package buildcache
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strconv"
 )
 
@@ -22,18 +23,42 @@ const (
 	goHeading = "go object "
 )
 
-// keyCoversInputs reports whether an entry of Go's build cache is known to depend on nothing that its key leaves out.
-// That holds for a compiled package of Go alone, and for one of the standard library that has no C. Any other C or
-// assembly can include any file, a report of vet's rests on those, and a test can read anything.
-func keyCoversInputs(entry []byte) bool {
+// A goKind says what an entry of Go's build cache may depend on that its key leaves out. This is the one rule for what
+// passes from one checkout to another.
+type goKind int
+
+const (
+	// covered is a package of Go alone, or one of the standard library that has no C. It always passes.
+	covered goKind = iota
+	// libraryC is one of the standard library that has C. An agent's flags can point that at the workspace's headers.
+	// A set-up step has none, so there it passes.
+	libraryC
+	// ownAssembly and ownC can include any file. They never pass.
+	ownAssembly
+	ownC
+	// noPackage is a test's result, which can rest on anything, or what vet or cgo has said, which can rest on C.
+	// It passes from a set-up step that has run no test and met no ownC.
+	noPackage
+)
+
+func kindOfGoEntry(entry []byte) goKind {
 	members := archiveMembers(entry)
-	for _, member := range members {
-		if !bytes.HasPrefix(member, []byte(goHeading)) {
-			return false
-		}
+	hasC := slices.ContainsFunc(members, func(member []byte) bool { return !bytes.HasPrefix(member, []byte(goHeading)) })
+	switch {
+	case len(members) < pureMembers:
+		return noPackage
+	case hasC && isStandardLibrary(members[1]):
+		return libraryC
+	case hasC:
+		return ownC
+	case len(members) > pureMembers && !isStandardLibrary(members[1]):
+		return ownAssembly
 	}
-	return len(members) == pureMembers || len(members) > pureMembers && isStandardLibrary(members[1])
+	return covered
 }
+
+// keyCoversInputs reports whether agents may share an entry.
+func keyCoversInputs(entry []byte) bool { return kindOfGoEntry(entry) == covered }
 
 // archiveMembers returns nothing unless it is given a whole archive.
 func archiveMembers(archive []byte) (members [][]byte) {

@@ -26,7 +26,7 @@ func (i *inheritance) openMounts(setup *Setup) error {
 			return err
 		}
 	}
-	fd, err := cloneMount(setup.Cache, writable)
+	fd, err := openCache(setup)
 	return add(Cache, fd, err)
 }
 

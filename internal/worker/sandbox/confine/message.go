@@ -24,6 +24,8 @@ type Setup struct {
 	SearchPath string
 	// Cache is the folder at /cache.
 	Cache string
+	// CacheUnder, if set, shows through that, as an overlay's lower layer. CacheWork is the overlay's own folder.
+	CacheUnder, CacheWork string
 	// Volume is a detached mount that holds VolumeFolders, or nil if TemporaryFolders are to be in memory.
 	Volume *os.File `json:"-"`
 	// PackagedSettings is a folder of files for /etc, or empty. It is the same for all of a launcher's sandboxes.

@@ -1,0 +1,97 @@
+package checksetup
+
+import (
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+)
+
+// A step that compiles a Go project reads all of it, so its record would never hold twice. But Go keys its builds by
+// content. If no code of the workspace's has run, and buildcache.SealGo has gone through them, they are true for any
+// checkout, and can only save a check time. So such a step runs only now and then, and its exit code cannot count.
+
+var (
+	separator = regexp.MustCompile(`&&|;|\n`)
+	// A plainWord means the same to the shell as it does here.
+	plainWord = regexp.MustCompile(`^[\w./,:=+-]+$`)
+	noTests   = strings.NewReplacer(`'^$'`, "NO-TESTS", `"^$"`, "NO-TESTS", `^$`, "NO-TESTS")
+	// None of these has Go start another program, or write where a check would look.
+	safeVariable = regexp.MustCompile(`^(CGO_ENABLED|GOOS|GOARCH|GOAMD64|GOEXPERIMENT)=`)
+	safeFlag     = regexp.MustCompile(`^-(c|v|race|short|cover|trimpath|mod=(vendor|readonly)|run=NO-TESTS|exec=(/usr)?(/bin/)?true|` +
+		`o=(/dev/null|/tmp(/[\w-]+)*/?)|(p|tags|vet|count|timeout|covermode|coverpkg|buildvcs)=.*)$`)
+	takesValue = []string{"-o", "-p", "-run", "-exec", "-mod", "-tags", "-vet", "-count", "-timeout", "-covermode", "-coverpkg"}
+)
+
+// pathGuard keeps an image that searches the workspace for programs from running one of those as go.
+const pathGuard = `case :$PATH in *:/workspace*|*:[!/]*|*:) echo 'branchyard: PATH leads into the workspace, so Go stays cold' >&2; exit; esac; `
+
+// compileOnly returns a command that compiles what a step does, if it does nothing else. That runs no test binary.
+func compileOnly(argv []string) (command []string, ok bool) {
+	if len(argv) != 3 || argv[0] != "sh" || argv[1] != "-c" {
+		return nil, false
+	}
+	script, compiles := pathGuard+"failed=0", false
+	for _, line := range separator.Split(noTests.Replace(argv[2]), -1) {
+		words := strings.Fields(line)
+		at := slices.IndexFunc(words, func(word string) bool { return !safeVariable.MatchString(word) })
+		switch {
+		case len(words) == 0:
+			continue
+		case at < 0 || len(words) < at+3 || words[at] != "go":
+			return nil, false
+		case slices.ContainsFunc(words, func(word string) bool { return !plainWord.MatchString(word) }):
+			return nil, false
+		case !slices.Equal(words[at:], []string{"go", "mod", "download"}):
+			added, ok := flagsToAdd(words[at+1], words[at+2:])
+			if !ok {
+				return nil, false
+			}
+			words, compiles = slices.Insert(words, at+2, added...), true
+		}
+		script += "; " + strings.Join(words, " ") + " || failed=1"
+	}
+	return []string{"sh", "-c", script + "; exit $failed"}, compiles
+}
+
+// flagsToAdd returns those that keep a go command from running or leaving a program, if it was not meant to do either.
+func flagsToAdd(verb string, arguments []string) (added []string, ok bool) {
+	given, many := map[string]bool{}, false
+	for i := 0; i < len(arguments); i++ {
+		word := arguments[i]
+		if slices.Contains(takesValue, word) && i+1 < len(arguments) {
+			i++
+			word += "=" + arguments[i]
+		}
+		if name, _, _ := strings.Cut(word, "="); !strings.HasPrefix(word, "-") {
+			many = many || word == "std" || strings.HasSuffix(word, "...")
+		} else if given[name] = true; !safeFlag.MatchString(word) {
+			return nil, false
+		}
+	}
+	switch {
+	case verb == "test" && !given["-c"]:
+		return []string{"-exec=/bin/true"}, given["-run"] || given["-exec"]
+	case verb != "test" && verb != "build":
+		return nil, false
+	case given["-o"]:
+		return []string{"-buildvcs=false"}, true
+	}
+	return []string{"-buildvcs=false", "-o=/dev/null"}, verb == "build" && many
+}
+
+// moduleFiles reduces what such a step saw to the files that say which modules it fetched.
+func moduleFiles(checkout *branch.Checkout, observed branch.Observation) branch.Observation {
+	observed.Searches = nil
+	observed.Names = slices.DeleteFunc(observed.Names, func(name string) bool {
+		if !slices.Contains([]string{"go.mod", "go.sum", "go.work", "go.work.sum"}, path.Base(name)) || strings.HasSuffix(name, "/") {
+			return true
+		}
+		// Go looks for a go.mod in every directory, to know where to stop.
+		_, err := checkout.Branch().Stat(name)
+		return err != nil && path.Base(name) == "go.mod" && name != "go.mod"
+	})
+	return observed
+}

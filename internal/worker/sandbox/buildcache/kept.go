@@ -1,0 +1,130 @@
+package buildcache
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// NewFolder returns an empty folder that programs own. It lasts until Discard, or the worker's end.
+func (c *Caches) NewFolder() (string, error) {
+	path := c.temporaryPath()
+	if err := MakeForAgents(path); err != nil {
+		return "", errors.Join(err, Remove(path))
+	}
+	return path, nil
+}
+
+// Discard has such a folder deleted.
+func (c *Caches) Discard(path string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unused = append(c.unused, path)
+}
+
+// Measure returns the size of a folder that no program uses, and the most that its tenant may keep in such folders.
+// That is less than its limit on a disk with little room. A limit of 0 means the default.
+func (c *Caches) Measure(path string, limit uint64) (bytes, most int64) {
+	most = boundOf(limit)
+	var disk unix.Statfs_t
+	if unix.Statfs(c.Dir, &disk) == nil {
+		most = min(most, max(heldPerFree*int64(disk.Bavail)*disk.Bsize, smallBytes))
+	}
+	return measureFolder(path, most).bytes, most
+}
+
+// Go gives an entry the present time when it uses one that is over an hour old. So after a build, those that still have
+// unusedTime were not used. On an overlay that would copy the entry, which keptTime prevents.
+var unusedTime, keptTime = time.Unix(1e9, 0), time.Unix(1<<31-1, 0)
+
+// SeedGo copies Go's builds, and its modules if asked, from a cache that SealGo has gone through into an empty one.
+func SeedGo(from, to string, withModules bool) error {
+	source, err := os.OpenRoot(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenRoot(to)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	const unbounded = 1 << 60 // the source was within its quota
+	for name, wanted := range map[string]bool{GoBuild: true, GoModules: withModules} {
+		if !wanted {
+			continue
+		}
+		if err := (&copier{room: unbounded}).copyEntry(source, target, name, nil, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return eachGoFile(to, func(path string, _ fs.FileInfo) error { return os.Chtimes(path, unusedTime, unusedTime) })
+}
+
+// SealGo makes Go's builds in a cache true for any checkout, by removing those whose keys may leave out an input.
+// Only go commands that ran no test may have written them. With prune, it also removes what is unused since SeedGo.
+func SealGo(cache string, prune bool) error {
+	var others []string
+	hasC := false
+	err := eachGoFile(cache, func(path string, info fs.FileInfo) error {
+		if prune && info.ModTime().Equal(unusedTime) {
+			return os.Remove(path)
+		}
+		if strings.HasSuffix(path, "-d") { // an output, and not a key
+			entry, err := os.ReadFile(path)
+			switch kind := kindOfGoEntry(entry); {
+			case err != nil || kind == ownAssembly || kind == ownC:
+				hasC = hasC || kind == ownC
+				return cmp.Or(err, os.Remove(path))
+			case kind == noPackage:
+				others = append(others, path)
+			}
+		}
+		return os.Chtimes(path, keptTime, keptTime)
+	})
+	// What vet and cgo say of a package rests on its C, and nothing tells which package an entry is about.
+	for i := 0; hasC && i < len(others); i++ {
+		err = cmp.Or(err, os.Remove(others[i]))
+	}
+	if err != nil {
+		return err
+	}
+	return eachGoFile(cache, removeIfDangling)
+}
+
+// removeIfDangling removes a key whose output is gone. A check would revive it by writing the same bytes, such as none.
+func removeIfDangling(path string, _ fs.FileInfo) error {
+	if !strings.HasSuffix(path, "-a") {
+		return nil
+	}
+	line, err := os.ReadFile(path)
+	if fields := strings.Fields(string(line)); err == nil && len(fields) > 2 && len(fields[2]) > 2 {
+		output := fields[2] // after the format's version and the key
+		if _, err := os.Lstat(filepath.Join(path, "../..", output[:2], output+"-d")); err == nil {
+			return nil
+		}
+	}
+	return os.Remove(path)
+}
+
+// eachGoFile visits the files of Go's entries.
+func eachGoFile(cache string, do func(path string, info fs.FileInfo) error) error {
+	return filepath.WalkDir(filepath.Join(cache, GoBuild), func(path string, entry fs.DirEntry, err error) error {
+		if entry == nil && errors.Is(err, fs.ErrNotExist) { // Go has not run
+			return nil
+		} else if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		return do(path, info)
+	})
+}
