@@ -138,6 +138,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [file-times](file-times.md) | How does other content get another time, with nobody waiting for a clock? |
 | [caches-for-checks](caches-for-checks.md) | How does a check build warm without trusting a cache, and how is a cache trimmed under live runs? |
 | [cold-checks](cold-checks.md) | Why does a check start cold, and what may agents share? *It supersedes much of the entries before and after it* |
+| [warm-checks](warm-checks.md) | How can a check be warm, and give the cold verdict? |
 | [go-cache-program](go-cache-program.md) | How do agents share Go's cache, but not packages that were built from other headers? |
 | [what-runs-share](what-runs-share.md) | Which caches can runs share without changing what another lands, and which outlast a power cut? |
 | [review-of-tests-changed-since-0.5](review-of-tests-changed-since-0.5.md) | Is the successor of each changed test as strict? |

@@ -3,7 +3,7 @@
 # Only its last pass should count. Instead both receives land: the first message is gone from the mailbox, and nothing that landed has it.
 # The other cases are of a check that is NOT repeated, so that files land on which it fails. With CASE=link it lists a folder and allows
 # no symbolic link, and the required check turns a file into one. With CASE=moved it reads a file after moving it aside, and writes it anew.
-# Breaks: docs/agents.md#checks ("A check runs again if a later one changes something that it looked at", "Only its last increments and
+# Breaks: docs/checks.md ("A check runs again if a later one changes something that it looked at", "Only its last increments and
 #   messages land"); S15.
 # CONTROL=1 has a required check that changes nothing.
 # With CASE=shared the required check receives too, so the first cannot be repeated, and the run must fail.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/sequencer/placement"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -84,6 +85,8 @@ func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
 		return fmt.Errorf("%q cannot name a tenant: use 1 to %d bytes of text with no slash or space", name, limits.NameLength)
 	case current == nil && len(l.state.tenants) >= maxTenants:
 		return fmt.Errorf("a cluster may have at most %d tenants", maxTenants)
+	case len(next.CheckSetup) > 0 && !upgrade.Complete(l.state.config):
+		return errors.New("some nodes have an older version, which would run checks without their set-up: upgrade or remove them first")
 	}
 	if _, err := image.Find(l.state.config.Images, next.Image, next.Name); next.Image != "" && err != nil {
 		return err

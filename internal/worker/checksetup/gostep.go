@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/seen"
 )
 
 // A step that compiles a Go project reads all of it, so its record would never hold twice. But Go keys its builds by
@@ -82,16 +83,24 @@ func flagsToAdd(verb string, arguments []string) (added []string, ok bool) {
 	return []string{"-buildvcs=false", "-o=/dev/null"}, verb == "build" && many
 }
 
-// moduleFiles reduces what such a step saw to the files that say which modules it fetched.
-func moduleFiles(checkout *branch.Checkout, observed branch.Observation) branch.Observation {
-	observed.Searches = nil
-	observed.Names = slices.DeleteFunc(observed.Names, func(name string) bool {
-		if !slices.Contains([]string{"go.mod", "go.sum", "go.work", "go.work.sum"}, path.Base(name)) || strings.HasSuffix(name, "/") {
-			return true
+// moduleRecord is the record of such a step: the files that say which modules it fetched.
+func moduleRecord(checkout *branch.Checkout) (*seen.Record, error) {
+	observed, err := checkout.Observed()
+	if err != nil {
+		return nil, err
+	}
+	// These count even if the step failed before it looked at them.
+	names := []string{"go.mod", "go.sum", "go.work", "go.work.sum"}
+	kinds := slices.Clone(names)
+	for _, name := range observed.Names {
+		if !strings.Contains(name, "/") || strings.HasSuffix(name, "/") || !slices.Contains(kinds, path.Base(name)) {
+			continue
 		}
-		// Go looks for a go.mod in every directory, to know where to stop.
-		_, err := checkout.Branch().Stat(name)
-		return err != nil && path.Base(name) == "go.mod" && name != "go.mod"
-	})
-	return observed
+		// Go looks for a go.mod in every directory, only to know where to stop.
+		if _, err := checkout.Branch().Stat(name); err == nil || path.Base(name) != "go.mod" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return seen.Of(checkout, branch.Observation{Names: names})
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,16 +42,26 @@ type Step struct {
 	Sandbox func() [sha256.Size]byte
 	// Limit bounds the bytes of the tenant's results. Zero means the default.
 	Limit uint64
-	// Checkout is the check's, which no program has used yet.
-	Checkout *branch.Checkout
-	// Run runs a command there, with a folder as its /cache. An error wraps ErrExited if only the exit code was wrong.
-	Run func(argv []string, cache string) (cpu time.Duration, err error)
+	// Place is the check's own.
+	Place
+	// Apart calls a function with another like it, whose reads and writes count for nothing.
+	Apart func(use func(Place) error) error
 	// Waiting is called before a wait for another check's step. It is nil if this check may not wait.
 	Waiting func() (done func())
 }
 
-// ErrExited marks a step that exited with a code other than 0.
-var ErrExited = errors.New("the step failed")
+// A Place is where a step can run.
+type Place struct {
+	// Checkout has been used by no program yet.
+	Checkout *branch.Checkout
+	// Run runs a command there, with a folder as its /cache. The error is Exited if only the exit code was wrong.
+	Run func(argv []string, cache string) (cpu time.Duration, err error)
+}
+
+// Exited says that a step's exit code was not 0.
+type Exited struct{ Why error }
+
+func (e Exited) Error() string { return e.Why.Error() }
 
 // A Keeper has the results of one worker. It is safe for concurrent use.
 type Keeper struct {
@@ -65,8 +76,8 @@ type Keeper struct {
 
 // A kind is what two steps must have in common, besides what they see.
 type kind struct {
-	tenant  string
-	sandbox [sha256.Size]byte
+	tenant, command string
+	sandbox         [sha256.Size]byte
 }
 
 // A flight stands for the steps that are likely to see the same: their checkouts show the same to a known record.
@@ -79,7 +90,7 @@ type flight struct {
 type Result struct {
 	keeper *Keeper
 	kind   kind
-	// Cache is the folder that was its /cache. No program may write to it.
+	// Cache is the folder that was its /cache, or empty for none. No program may write to it.
 	Cache string
 	// writes is a folder for the bytes of the files that it wrote to the checkout.
 	writes string
@@ -95,13 +106,10 @@ type Result struct {
 
 // Prepare leaves a checkout as the step would, and returns the cache for its check. The caller must release that.
 func (k *Keeper) Prepare(ctx context.Context, step *Step) (*Result, error) {
-	argv, isGo := compileOnly(step.Argv)
-	if !isGo {
-		argv = step.Argv
-	}
+	goCommand, isGo := compileOnly(step.Argv)
 	waited := map[flight]bool{}
 	for {
-		f := flight{kind: kind{step.Tenant, step.Sandbox()}}
+		f := flight{kind: kind{step.Tenant, strings.Join(step.Argv, "\x00"), step.Sandbox()}}
 		nearest, holds, err := k.find(step.Checkout, &f)
 		if err != nil {
 			return nil, err
@@ -126,22 +134,12 @@ func (k *Keeper) Prepare(ctx context.Context, step *Step) (*Result, error) {
 		}
 		defer nearest.Release(0)
 		made := &Result{keeper: k, kind: f.kind, users: 1}
-		if isGo {
-			err = made.compile(step, argv, nearest, holds)
-		} else {
+		if made.Cache, err = k.Caches.NewFolder(); err == nil && isGo {
+			return made.compile(step, goCommand, nearest, holds)
+		} else if err == nil {
 			err = made.make(step)
 		}
-		if err != nil {
-			made.Release(0)
-			return nil, err
-		}
-		if made.record != nil && step.Sandbox() == f.sandbox {
-			k.keep(made, step)
-		}
-		if holds { // it has been renewed
-			k.drop(nearest)
-		}
-		return made, nil
+		return made.unless(err)
 	}
 }
 
@@ -202,43 +200,64 @@ func wait(ctx context.Context, step *Step, ended <-chan struct{}) error {
 	return context.Cause(ctx)
 }
 
-// make runs a step. It leaves the record nil if the result can serve no other check.
-func (r *Result) make(step *Step) (err error) {
-	if r.Cache, err = r.keeper.Caches.NewFolder(); err != nil {
-		return err
+// unless releases a result if there is an error.
+func (r *Result) unless(err error) (*Result, error) {
+	if err != nil {
+		r.Release(0)
+		return nil, err
 	}
+	return r, nil
+}
+
+// make runs a step on the check's own checkout, and keeps the result if that can serve another.
+func (r *Result) make(step *Step) (err error) {
 	step.Checkout.Observe()
 	if _, err := step.Run(step.Argv, r.Cache); err != nil {
 		return err
 	}
-	r.record, err = seen.Take(step.Checkout)
+	if r.record, err = seen.Take(step.Checkout); err == nil && r.record != nil {
+		r.keeper.keep(r, step)
+	}
 	return err
 }
 
 // compile is make for a step that only compiles Go. It starts from an earlier result, if there is one.
-func (r *Result) compile(step *Step, argv []string, earlier *Result, sameModules bool) (err error) {
-	if r.Cache, err = r.keeper.Caches.NewFolder(); err == nil && earlier != nil {
-		err = buildcache.SeedGo(earlier.Cache, r.Cache, sameModules)
-	}
+// It runs apart, so that the check does not meet every other run for having read the whole project.
+func (r *Result) compile(step *Step, argv []string, earlier *Result, sameModules bool) (*Result, error) {
+	err := step.Apart(func(place Place) (err error) {
+		if earlier != nil {
+			if err := buildcache.SeedGo(earlier.Cache, r.Cache, sameModules); err != nil {
+				return err
+			}
+		}
+		place.Checkout.Observe()
+		r.credit, err = place.Run(argv, r.Cache)
+		if _, exited := errors.AsType[Exited](err); err != nil && !exited {
+			return err
+		}
+		// A tree that does not compile has not used all that others need.
+		if err := buildcache.SealGo(r.Cache, err == nil); err != nil {
+			return err
+		}
+		r.record, err = moduleRecord(place.Checkout)
+		return err
+	})
 	if err != nil {
-		return err
-	}
-	step.Checkout.Observe()
-	if r.credit, err = step.Run(argv, r.Cache); err != nil && !errors.Is(err, ErrExited) {
-		return err
+		return r.unless(err)
 	}
 	if earlier != nil {
 		r.credit *= workPerRenewal
 	}
-	// A tree that does not compile has not used all that others need.
-	if err := buildcache.SealGo(r.Cache, err == nil); err != nil {
-		return err
+	if sameModules {
+		r.keeper.drop(earlier)
 	}
-	observed, err := step.Checkout.Observed()
-	if err == nil {
-		r.record, err = seen.Of(step.Checkout, moduleFiles(step.Checkout, *observed))
+	r.keeper.keep(r, step)
+	holds, _, err := r.record.HoldsOn(step.Checkout)
+	if err == nil && !holds { // the trunk's modules have just changed, and the check does without
+		r.Release(0)
+		return &Result{keeper: r.keeper, users: 1}, nil
 	}
-	return err
+	return r.unless(err)
 }
 
 func (r *Result) writesPath() string { return filepath.Join(r.writes, "bytes") }
@@ -258,7 +277,7 @@ func (r *Result) saveWrites(checkout *branch.Checkout) (err error) {
 // keep adds a result to its tenant's, and drops the longest unused that do not fit.
 func (k *Keeper) keep(r *Result, step *Step) {
 	bytes, most := k.Caches.Measure(r.Cache, step.Limit)
-	if r.bytes = bytes + r.record.WrittenBytes(); r.bytes > most || r.saveWrites(step.Checkout) != nil {
+	if r.bytes = bytes + r.record.WrittenBytes(); r.bytes > most || step.Sandbox() != r.kind.sandbox || r.saveWrites(step.Checkout) != nil {
 		return // the next check runs the step again
 	}
 	k.mu.Lock()
@@ -313,11 +332,7 @@ func (r *Result) redo(checkout *branch.Checkout) (*Result, error) {
 		defer file.Close()
 		err = r.record.Redo(checkout, bufio.NewReaderSize(file, 1<<20))
 	}
-	if err != nil {
-		r.Release(0)
-		return nil, err
-	}
-	return r, nil
+	return r.unless(err)
 }
 
 // Release says that a check has ended, and what CPU it used. The result may be nil.

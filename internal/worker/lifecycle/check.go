@@ -117,7 +117,7 @@ func (s *session) checkAndSubmit(before *session, checks *checking, staged func(
 	c.watch.resume()
 
 	endReports := s.rider.Report(c.ctx, c.branch, c.stop)
-	err = c.setUpAndCheck(first)
+	err = c.setUpAndCheck(first, before.branch)
 	if err = cmp.Or(endReports(), err); err == nil {
 		err = c.sealCheck(checks)
 	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {

@@ -2,53 +2,78 @@ package lifecycle
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/checksetup"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 )
 
-// setUpAndCheck runs a check after its tenant's set-up step, or after what stands for that.
-func (s *session) setUpAndCheck(c check) error {
+// setUpAndCheck runs a check after its tenant's set-up step, or after what stands for that. The session's branch was made from another.
+func (s *session) setUpAndCheck(c check, from *branch.Branch) error {
 	tenant := s.currentTenant()
 	if len(tenant.CheckSetup) == 0 {
 		return s.runCheck(c)
 	}
-	if _, err := s.newCheckoutSocket(); err != nil {
+	place, err := s.placeForSetup()
+	if err != nil {
 		return err
 	}
-	var failure error
 	step := &checksetup.Step{
-		Tenant: tenant.Name, Argv: tenant.CheckSetup, Limit: tenant.CacheBytes, Checkout: s.checkout,
-		Sandbox: func() [sha256.Size]byte { return s.setupDigest(tenant.CheckSetup) },
-		Run: func(argv []string, cache string) (cpu time.Duration, err error) {
-			cpu, failure = s.runWithCache(check{what: "The tenant's set-up step", argv: argv}, CheckCache{Fill: cache})
-			if s.repository != nil && s.repository.Used() {
-				s.checkout.SeeHistory()
-			}
-			if failed, ok := errors.AsType[*ending](failure); ok && failed.reason == api.ReasonCheckFailed && s.unanswered.Load() == nil {
-				return cpu, checksetup.ErrExited
-			}
-			return cpu, failure
-		},
+		Tenant: tenant.Name, Argv: tenant.CheckSetup, Limit: tenant.CacheBytes, Place: place,
+		Sandbox: s.setupDigest,
+		Apart:   func(use func(checksetup.Place) error) error { return s.apart(from, use) },
 	}
 	if !s.attempt.Load().holds() { // or else the other's step may be waiting for this run
 		step.Waiting = s.watch.pause
 	}
 	result, err := s.host.Setups.Prepare(s.ctx, step)
-	if errors.Is(err, checksetup.ErrExited) {
-		return failure
+	if exited, ok := errors.AsType[checksetup.Exited](err); ok {
+		return exited.Why
 	} else if err != nil {
 		return err
 	}
 	cpu, err := s.runWithCache(c, CheckCache{Under: result.Cache})
 	result.Release(cpu)
 	return err
+}
+
+func (s *session) placeForSetup() (checksetup.Place, error) {
+	_, err := s.newCheckoutSocket()
+	return checksetup.Place{Checkout: s.checkout, Run: func(argv []string, cache string) (time.Duration, error) {
+		cpu, err := s.runWithCache(check{what: "The tenant's set-up step", argv: argv}, CheckCache{Fill: cache})
+		if s.repository != nil && s.repository.Used() {
+			s.checkout.SeeHistory()
+		}
+		if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed && s.unanswered.Load() == nil {
+			err = checksetup.Exited{Why: err}
+		}
+		return cpu, err
+	}}, err
+}
+
+// apart gives a step a second branch like the check's, which is then thrown away. The check's own clock runs meanwhile.
+func (s *session) apart(from *branch.Branch, use func(checksetup.Place) error) (err error) {
+	twin := &session{Run: s.Run, checked: s.checked, watch: s.watch.paused(), imposed: s.imposed}
+	twin.ctx, twin.stop = context.WithCancelCause(s.ctx)
+	defer twin.stop(nil)
+	twin.watch.start(twin)
+	defer twin.watch.end()
+	if twin.branch, err = from.ForCheck(twin.ctx, world{s.Run, twin.stop}, branch.Guard{Judge: judge{twin}}); err != nil {
+		return twin.because(err)
+	}
+	defer twin.branch.Close()
+	place, err := twin.placeForSetup()
+	if err == nil {
+		err = use(place)
+	}
+	return twin.because(err)
 }
 
 func (s *session) runWithCache(c check, cache CheckCache) (cpu time.Duration, err error) {
@@ -59,9 +84,9 @@ func (s *session) runWithCache(c check, cache CheckCache) (cpu time.Duration, er
 }
 
 // setupDigest covers all that a step's sandbox is made from, but for the run's id.
-func (s *session) setupDigest(argv []string) [sha256.Size]byte {
+func (s *session) setupDigest() [sha256.Size]byte {
 	images, tenant := world{Run: s.Run}.Settings().Images, s.currentTenant()
 	root, _ := image.Find(images, cmp.Or(s.asked().GetImage(), tenant.Image), tenant.Name) // most tenants have none
-	return sha256.Sum256(fmt.Appendf(nil, "%q %x %q %v %q %q", argv, image.SandboxDigest(images, tenant), root.GetDigest(),
+	return sha256.Sum256(fmt.Appendf(nil, "%x %q %v %q %q", image.SandboxDigest(images, tenant), root.GetDigest(),
 		access.SandboxLimits(tenant, s.asked()), tenant.ReadPrefixes, tenant.WritePrefixes))
 }

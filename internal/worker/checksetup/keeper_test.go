@@ -1,0 +1,171 @@
+package checksetup
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
+)
+
+// A fixture's steps copy go.sum to the cache, as a file of 100 KiB.
+type fixture struct {
+	*testing.T
+	keeper *Keeper
+	runs   atomic.Int32
+	during func() error
+}
+
+func newFixture(t *testing.T) *fixture {
+	caches, err := buildcache.Open(t.TempDir())
+	f := &fixture{T: t, keeper: &Keeper{Caches: caches}, during: func() error { return nil }}
+	f.must(err)
+	return f
+}
+
+func (f *fixture) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Error(err)
+	}
+}
+
+func (f *fixture) place(content string) Place {
+	w := branchtest.New(f, map[string]string{"go.sum": content})
+	run := w.Branch(branch.Options{})
+	_, err := run.Seal()
+	f.must(err)
+	b, err := run.ForCheck(f.Context(), w, branch.Guard{Judge: w})
+	f.must(err)
+	checkout, err := branch.NewCheckout(b)
+	f.must(err)
+	return Place{checkout, func(_ []string, cache string) (time.Duration, error) {
+		f.runs.Add(1)
+		read, err := b.ReadFile("go.sum")
+		return time.Second, errors.Join(err, os.WriteFile(cache+"/out", fmt.Appendf(nil, "%-102400s", read), 0o600), f.during())
+	}}
+}
+
+func (f *fixture) step(tenant, command, content string) *Step {
+	return &Step{
+		Tenant: tenant, Argv: []string{"sh", "-c", command}, Limit: 350 << 10, Place: f.place(content),
+		Sandbox: func() [sha256.Size]byte { return [sha256.Size]byte{} },
+		Apart:   func(use func(Place) error) error { return use(f.place(content)) },
+		Waiting: func() func() { return func() {} },
+	}
+}
+
+// check reports whether the step ran for a check that takes a second.
+func (f *fixture) check(step *Step) (ran bool) {
+	f.Helper()
+	before := f.runs.Load()
+	result, err := f.keeper.Prepare(f.Context(), step)
+	if f.must(err); err != nil {
+		return false
+	}
+	defer result.Release(time.Second)
+	f.must(f.keeper.Caches.Maintain(time.Now()))
+	want, _ := step.Checkout.Branch().ReadFile("go.sum")
+	if got, _ := os.ReadFile(result.Cache + "/out"); strings.TrimSpace(string(got)) != string(want) {
+		f.Errorf("a check of %q got the cache of %.10q", want, got)
+	}
+	return f.runs.Load() > before
+}
+
+// series checks each letter as a content, and puts those for which the step ran in upper case.
+func (f *fixture) series(tenant, command, want string) {
+	f.Helper()
+	got := ""
+	for _, content := range strings.Split(strings.ToLower(want), "") {
+		if f.check(f.step(tenant, command, content)) {
+			content = strings.ToUpper(content)
+		}
+		got += content
+	}
+	if got != want {
+		f.Errorf("%s: got %s, want %s", tenant, got, want)
+	}
+}
+
+func TestATenantsResultsPushOutOnlyItsOwn(t *testing.T) {
+	f := newFixture(t)
+	f.series("blue", "make", "Aa")
+	f.series("red", "make", "ABCaDaB"+"EFGHIJ")
+	f.series("blue", "make", "a")
+	f.series("blue", "make all", "A")
+	f.must(f.keeper.Caches.Maintain(time.Now()))
+	if held, _ := filepath.Glob(f.keeper.Caches.Dir + "/tmp/*/out"); len(held) != 2+3 {
+		t.Errorf("%d results are on the disk", len(held))
+	}
+	f.must(os.RemoveAll(f.keeper.Caches.Dir + "/tmp"))
+	f.series("blue", "make", "Aa")
+}
+
+func TestWhatFailedOrIsTooLargeIsNotKept(t *testing.T) {
+	f := newFixture(t)
+	small := f.step("red", "make", "a")
+	small.Limit = 1 << 10
+	f.check(small)
+	f.during = func() error { return Exited{errors.New("1")} }
+	if _, err := f.keeper.Prepare(t.Context(), f.step("red", "make", "a")); err == nil {
+		t.Error("a failed step gave a result")
+	}
+	f.during = func() error { return nil }
+	f.series("red", "make", "Aa")
+}
+
+func TestChecksThatSeeTheSameWaitForOneStep(t *testing.T) {
+	const checks = 8
+	f := newFixture(t)
+	var waiting, all sync.WaitGroup
+	waiting.Add(checks - 1)
+	f.during = func() error { waiting.Wait(); return nil }
+	for i := range checks {
+		step, arrive := f.step("red", "make", fmt.Sprint(i%2)), sync.OnceFunc(waiting.Done)
+		step.Waiting = func() func() { arrive(); return func() {} }
+		all.Go(func() {
+			result, err := f.keeper.Prepare(t.Context(), step)
+			f.must(err)
+			result.Release(0)
+		})
+	}
+	if all.Wait(); f.runs.Load() != 2 {
+		t.Errorf("%d steps ran for two contents", f.runs.Load())
+	}
+}
+
+func TestGoIsRenewedAsChecksUseCPU(t *testing.T) {
+	newFixture(t).series("red", "go build ./...", "AAaaaaaaaAaBa")
+}
+
+func TestOnlyAStepThatRunsNoCodeCountsAsCompiling(t *testing.T) {
+	for step, want := range map[string]string{
+		"go build ./...":              "go build -buildvcs=false -o=/dev/null ./...",
+		"go test -race -run '^$' ./a": "go test -exec=/bin/true -race -run NO-TESTS ./a",
+		"go mod download && CGO_ENABLED=0 go test -c -o /tmp/out/ -tags a,b ./...\n": "CGO_ENABLED=0 go test -buildvcs=false -c -o /tmp/out/",
+	} {
+		if command, ok := compileOnly([]string{"sh", "-c", step}); !ok || !strings.Contains(command[2], want) {
+			t.Errorf("%q became %q, %v", step, command, ok)
+		}
+	}
+	for _, step := range []string{
+		"", "go mod download", "go test ./...", "go test -run X ./...", "go test -c ./a", "go build ./cmd/x", "go vet ./...", "go run ./...",
+		"go generate ./...", "go build -o /cache/x ./...", "go build -o /tmp/../cache/x ./...", "go build -toolexec=./x ./...",
+		"go build --toolexec ./x ./...", "go test -exec ./x ./...", "go test -run=^$ -exec=./x ./...", "go build ./... && ./x", "go build ./... | ./x",
+		"go build $(./x)/...", "go build ./... >/cache/x", "GOFLAGS=-toolexec=./x go build ./...", "PATH=. go build ./...", "./go build ./...",
+		"go build -mod=mod ./...", "go build -overlay x ./...", "go test -run '^$' -bench . ./...", "go build ./... & ./x",
+	} {
+		if command, ok := compileOnly([]string{"sh", "-c", step}); ok {
+			t.Errorf("%q became %q", step, command)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# How can a check be warm, and give the cold verdict?
+
+## The problem
+
+[Checks started cold](cold-checks.md), because nothing that a check leaves is known to be true. A required `go test` of eight packages took 129 CPU seconds at each landing, against 7 on a warm disk, and `npm ci` fetched everything each time.
+
+## Any tool
+
+| option | why not |
+| --- | --- |
+| a cache that only the trunk's checks write | the trunk's tests are agents' code too |
+| a key that the operator writes, as CI has | a forgotten input gives a wrong verdict, and nothing tells |
+| names and versions of what the step read | a prototype did this. The same bytes get a new version when they land, so each change to a lockfile ran the step twice |
+| **what the step saw, by value** | chosen. Package `seen` |
+
+Comparing a check's branch with a record makes the step's reads there, so the leader validates them and trusts nothing new.
+The step's writes to the workspace are kept too. Without that, the most natural step, `npm ci`, would never be skipped.
+
+Values are those from before the step's own writes. A listing leaves out the names that were looked up, which are compared by themselves: that is what makes it independent of those writes.
+The first seeded test found that a typed write makes directories without a look at them. Such a step is not kept.
+
+A check gets an overlay, even right after its own step, so that warm and cold take one path. A copy would cost as much as the cache is large.
+
+Nobody knows what a step will see until it has run. So a check waits for another's step if both show the same to the last record, and only once. A step that hangs then holds up only changes like its own, but for a tenant's first.
+
+## Go
+
+A step that compiles reads every source, so its record never holds twice.
+
+| option | why not |
+| --- | --- |
+| run it before each check, on a warm cache | exact, exit code included. But it links every test again, and every check then reads the whole tree and meets every other |
+| keep all reads exact but those of `.go` files | a prototype did this. C and assembly can include a `.go` file, and any change to test data makes it cold |
+| **run only Go's own tools, keep only what Go's keys cover, and let the step's outcome count for nothing** | chosen. The cache can then only save time |
+
+So only a list of plain `go` commands qualifies, and `-exec=/bin/true` keeps `go test -run '^$'` from starting a test's `init`. It runs on a second branch, so that its reads are not the check's.
+`gonative.go` has the rule for entries, for agents too. Agents share less, since they run tests and choose their own flags.
+
+**A wrong guess** was that removing an entry's output removes the entry. Outputs are named by content, and vet's report of no findings is empty. The check wrote an empty output for another package, which revived the key, and a change that vet refuses landed. `setup-keeps-go-sound.sh` found it.
+
+**Renewal.** Comparing how far the trunk has moved would take reading it. So the step runs again, on a copy of its last result, once checks have used eight times the CPU that this last took. That bounds its cost at an eighth. After a cold step, the factor is one.
