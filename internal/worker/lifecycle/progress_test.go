@@ -32,7 +32,7 @@ var unsaved = map[string]string{
 	"Open.pack adds it": `Run.Output Run.carried session.watch start.scratch origin.scratchTimes`,
 	"the next commit, or the run's end, works it out": `Run.requiredCheck Run.matchedAt Run.fork Run.rider Run.end Run.commitUs
 		session.checkedUnder session.effects`,
-	"it is only a check's": `session.checked session.checkout session.unanswered session.imposed session.earlierTally`,
+	"it is only a check's": `session.checked session.checkout session.unanswered session.imposed session.earlierTally session.cache`,
 	"no branch that can move has it": `Run.chunks Run.leftSerial Run.appliedReadAt Run.interruption Run.result Run.inheritedMessage
 		Run.metRuleCheck Run.explored session.misfit session.logBulk session.repairedByCommand session.repairNews start.collected`,
 }
