@@ -11,8 +11,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/sequencer/placement"
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
+	"github.com/branchyard/branchyard/internal/sequencer/placement"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
