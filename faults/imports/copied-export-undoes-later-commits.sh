@@ -2,7 +2,8 @@
 # A person edits a copy of an exported folder, and imports that. Should: only the edit lands, and a second edit after it.
 # A file that a commit has changed too is a conflict. With CASE=user another user imports the folder itself, and with
 # CASE=retain does so once its version is gone. CONTROL=1 has the first user import the folder itself.
-# Other cases: user retain
+# With CASE=bare another user imports a copy that has lost its extended attribute.
+# Other cases: user retain bare
 . "$(dirname "$0")/../lib.sh"
 export XDG_STATE_HOME=$T/state
 up
@@ -12,6 +13,7 @@ must by export folder
 land 'echo mended >parser'
 if [ -n "${CONTROL:-}" ]; then mv folder copy
 elif [ -z "${CASE:-}" ]; then cp -r folder copy
+elif [ "$CASE" = bare ]; then cp -r folder copy; XDG_STATE_HOME=$T/other
 else mv folder copy; XDG_STATE_HOME=$T/other
 fi
 echo final >copy/manual
