@@ -27,7 +27,7 @@ var program string
 const patience = 5 * time.Minute
 
 // clusters bounds how many run at once, since each is ten processes.
-var clusters = make(chan struct{}, max(1, runtime.NumCPU()*3/8))
+var clusters = make(chan struct{}, max(1, runtime.NumCPU()/2))
 
 func TestMain(m *testing.M) { os.Exit(buildAndRun(m)) }
 
