@@ -585,6 +585,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A move makes an output newer than its source in scratch](move-makes-output-newer-than-scratch.md) | times | fixed |
 | [A source from /tmp was older than its output](file-moved-from-tmp-is-older-than-output.md) | times | fixed |
 | [A new folder looked old](new-folder-looks-old.md) | times | fixed |
+| [A restart hid a change from `make`](restart-hides-a-change-from-make.md) | times | fixed |
 | [A merge rule hid a stale output](merge-rule-hides-a-stale-output.md) | times | fixed |
 | [An applied output was built again by every run](applied-output-is-built-for-ever.md) | times | fixed |
 | [A check gave one commit's files the same time](check-ties-a-commits-files.md) | times | fixed |

@@ -28,10 +28,12 @@ func (b *Branch) Restart(version uint64, guard Guard) {
 
 func (b *Branch) restart(version uint64, guard Guard) {
 	b.guard = guardState{Guard: guard, checked: b.world.Now()}
+	seen, own := b.version, b.ownWrites()
 	b.discard()
 	b.moveTo(version)
 	b.options.Version = version
 	b.takeHanded()
+	b.timeRestart(seen, own)
 }
 
 // discard forgets every read and change of a branch that may have been used.

@@ -296,6 +296,22 @@ func (t timer) unlistedPaths() (paths []string, err error) {
 	return paths, nil
 }
 
+// timeRestart puts what a restart has changed after the outputs that its sandbox keeps, as in /tmp.
+func (b *Branch) timeRestart(seen uint64, dropped []ownWrite) {
+	if b.mirror.Load() == nil {
+		return
+	}
+	if b.version > seen {
+		b.arrive(seen, b.version, true)
+	}
+	for _, w := range dropped {
+		if w.base.GetKind() == pb.Entry_FILE && !w.isBuilt() { // it is back at an older commit
+			b.entryAt(w.entry.path).shownNs = b.nextTime()
+		}
+	}
+	b.awaitClock()
+}
+
 // timeMisfits puts the stale sources that some kept changes leave alone after those, which may have been built from them.
 // Where no build tool has marked any, a file whose change was left out may be an output, and stays old.
 func (b *Branch) timeMisfits(stale []string, changes map[string]*pb.Mutation) {
