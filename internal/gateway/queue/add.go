@@ -350,6 +350,14 @@ func (t *scheduler) add(spec *api.RunSpec, unhurried bool) error {
 	if unhurried && rest > 0 {
 		t.runtime.Sleep(t.ctx, rest)
 	}
+	if err := t.addThrough(a); err != nil {
+		return err
+	}
+	return a.err
+}
+
+// addThrough returns once an addition is done, and so all before it.
+func (t *scheduler) addThrough(a *addition) error {
 	release, err := t.edit(t.ctx, singlesPrefix)
 	if err != nil {
 		return err
@@ -358,7 +366,18 @@ func (t *scheduler) add(spec *api.RunSpec, unhurried bool) error {
 	for !a.done {
 		t.addWaiting()
 	}
-	return a.err
+	return nil
+}
+
+// addGathered stores the runs that wait for others to share their commit.
+func (t *scheduler) addGathered() error {
+	t.mutex.Lock()
+	waiting := t.additions
+	t.mutex.Unlock()
+	if len(waiting) == 0 {
+		return nil
+	}
+	return t.addThrough(waiting[len(waiting)-1])
 }
 
 func (t *scheduler) addWaiting() {

@@ -210,6 +210,9 @@ func (t *scheduler) removeCampaign(ctx context.Context, o order) (*api.Campaign,
 
 // cancelAll cancels each open campaign, single runs included. It does not wait for those that are live.
 func (t *scheduler) cancelAll(ctx context.Context, byTenant bool) error {
+	if err := t.addGathered(); err != nil {
+		return err
+	}
 	t.mutex.Lock()
 	open := slices.Clone(t.open)
 	t.mutex.Unlock()
