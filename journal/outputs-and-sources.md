@@ -82,6 +82,16 @@ Runs that start again, and typed reads, never wait. The wait was so dear because
 
 A refresh still waits, as does a second repair that keeps a file.
 
+## What the marks cost
+
+Medians and ranges of six runs of each in turn, on three cores of a busy machine. The ranges overlap, but building many small files may be a fifth slower. The likely cause, which was not profiled, is reading each writer's ancestors.
+
+| | 0.5 | now |
+| --- | --- | --- |
+| 60 mounted runs that read a file and write one | 3.3 s (2.1 to 4.0) | 3.2 s (2.3 to 4.7) |
+| `make` of 500 copies | 2.4 s (2.3 to 3.6) | 3.0 s (2.3 to 3.8) |
+| the same, with nothing to do | 0.48 s (0.34 to 0.75) | 0.45 s (0.34 to 0.69) |
+
 ## Beside release 0.5
 
 A store of 0.5 drops an age, and `verify` would find its rows different for good. So no commit has one until every node has registered as a later release. The hash chain leaves ages out, so that it is the same on both.
