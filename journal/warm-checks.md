@@ -19,6 +19,8 @@ The step's writes to the workspace are kept too. Without that, the most natural 
 Values are those from before the step's own writes. A listing leaves out the names that were looked up, which are compared by themselves: that is what makes it independent of those writes.
 The first seeded test found that a typed write makes directories without a look at them. Such a step is not kept.
 
+The first version had one digest for a whole record. A change that made the step read 50,000 paths would then have used up the read quota of every later check that compared itself with it. Names are now compared in the order of the step's reads, up to the first difference.
+
 A check gets an overlay, even right after its own step, so that warm and cold take one path. A copy would cost as much as the cache is large.
 
 Nobody knows what a step will see until it has run. So a check waits for another's step if both show the same to the last record, and only once. A step that hangs then holds up only changes like its own, but for a tenant's first.

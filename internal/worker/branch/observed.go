@@ -14,13 +14,13 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// observedBytes bounds the names of one Observation.
-const observedBytes = 16 << 20
+// observedBytes bounds the memory of one Observation, in which a name counts for its length and nameBytes.
+const observedBytes, nameBytes = 32 << 20, 48
 
 // An Observation is what programs have asked of a checkout, and done to it. Package seen is what uses it.
 type Observation struct {
-	// Names are paths, and directories with a final slash for their listings, in order. What is under a directory
-	// that the programs made is left out, and so is the repository.
+	// Names are paths, and directories with a final slash for their listings, as they were first asked for. What is
+	// under a directory that the programs made is left out, and so is the repository.
 	Names []string
 	// Searches are those that came before any write.
 	Searches []Searched
@@ -106,7 +106,8 @@ func (o *observer) see(name string) {
 	case namesValue(name), o.bytes > observedBytes:
 		o.Partial = true
 	default:
-		o.names[name], o.bytes = true, o.bytes+len(name)+entryBytes
+		o.Names, o.names[name] = append(o.Names, name), true
+		o.bytes += len(name) + nameBytes
 	}
 }
 
@@ -143,6 +144,7 @@ func (c *Checkout) Observed() (*Observation, error) {
 			isUnknown := !changed && e.base == nil                                  // a typed call has written under it, without a look at what it was
 			isMerged := before.file != nil && before.version != e.base.GetVersion() // so the checkout's copy may not be what was read
 			o.Partial = o.Partial || isUnknown || isMerged || e.file != nil && e.file.isSpecial()
+			o.bytes += len(e.path) + nameBytes
 			was := c.typeBefore(e.path)
 			if was != 0 && (was != agent.ModeDir || !e.dir) {
 				removed = append(removed, e)
@@ -153,7 +155,7 @@ func (c *Checkout) Observed() (*Observation, error) {
 				dirs = append(dirs, e)
 			}
 		}
-		o.Partial = o.Partial || !maps.Equal(c.values, b.data.digests())
+		o.Partial = o.Partial || o.bytes > observedBytes || !maps.Equal(c.values, b.data.digests())
 		slices.SortFunc(removed, func(x, y *entry) int { return strings.Compare(y.path, x.path) })
 		slices.SortFunc(dirs, func(x, y *entry) int { return strings.Compare(x.path, y.path) })
 		slices.SortStableFunc(files, func(x, y *entry) int { return cmp.Compare(x.file.revision, y.file.revision) })
@@ -171,7 +173,6 @@ func (c *Checkout) Observed() (*Observation, error) {
 			o.Writes = append(o.Writes, Write{e.path, mode, e.file.size()})
 		}
 		observed := o.Observation // a copy, so that it does not keep the branch
-		observed.Names = slices.Sorted(maps.Keys(o.names))
 		return &observed, nil
 	})
 }
@@ -192,28 +193,23 @@ func (c *Checkout) typeBefore(path string) uint32 {
 }
 
 // Digest covers what the checkout had at some Names before any program changed it: types, modes, bytes and listings,
-// but no time or version. It records those reads.
-func (c *Checkout) Digest(names []string) (digest [sha256.Size]byte, err error) {
+// but no time or version. It records those reads. It takes a few of the Names, and all of them sorted.
+func (c *Checkout) Digest(names, all []string) (digest [sha256.Size]byte, err error) {
 	b, sum := c.branch, sha256.New()
-	for batch := range slices.Chunk(names, lookupBatch) {
-		err := b.do(nil, "compare", batch[0], func() error {
-			paths := slices.DeleteFunc(slices.Clone(batch), func(name string) bool { return name == "" || strings.HasSuffix(name, "/") })
-			err := b.fetch(paths, strict)
-			for i := 0; i < len(batch) && err == nil; i++ {
-				fmt.Fprintf(sum, "\n%q ", batch[i])
-				if dir, isListing := strings.CutSuffix(batch[i], "/"); isListing {
-					err = c.describeListing(sum, dir, names)
-				} else {
-					err = c.describePath(sum, batch[i])
-				}
+	err = b.do(nil, "compare", names[0], func() error {
+		paths := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "" || strings.HasSuffix(name, "/") })
+		err := b.fetch(paths, strict)
+		for i := 0; i < len(names) && err == nil; i++ {
+			fmt.Fprintf(sum, "\n%q ", names[i])
+			if dir, isListing := strings.CutSuffix(names[i], "/"); isListing {
+				err = c.describeListing(sum, dir, all)
+			} else {
+				err = c.describePath(sum, names[i])
 			}
-			return err
-		})
-		if err != nil {
-			return digest, err
 		}
-	}
-	return [sha256.Size]byte(sum.Sum(nil)), nil
+		return err
+	})
+	return [sha256.Size]byte(sum.Sum(nil)), err
 }
 
 // describeListing leaves out the paths that are described by themselves. A program has looked up any that it changed.

@@ -101,6 +101,5 @@ func moduleRecord(checkout *branch.Checkout) (*seen.Record, error) {
 			names = append(names, name)
 		}
 	}
-	slices.Sort(names)
 	return seen.Of(checkout, branch.Observation{Names: names})
 }

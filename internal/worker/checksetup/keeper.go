@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -67,6 +68,9 @@ func (e Exited) Error() string { return e.Why.Error() }
 type Keeper struct {
 	Caches *buildcache.Caches
 
+	// added counts the results that have been kept.
+	added atomic.Uint64
+
 	mu sync.Mutex
 	// kept has each tenant's results, the last used first. They share nothing with another's.
 	kept map[string][]*Result
@@ -80,7 +84,7 @@ type kind struct {
 	sandbox         [sha256.Size]byte
 }
 
-// A flight stands for the steps that are likely to see the same: their checkouts show the same to a known record.
+// A flight stands for the steps that are likely to see the same: their checkouts first differ from a known record in the same way.
 type flight struct {
 	kind
 	shown seen.Digest
@@ -108,7 +112,8 @@ type Result struct {
 func (k *Keeper) Prepare(ctx context.Context, step *Step) (*Result, error) {
 	goCommand, isGo := compileOnly(step.Argv)
 	waited := map[flight]bool{}
-	for {
+	for round := 0; ; round++ {
+		added := k.added.Load()
 		f := flight{kind: kind{step.Tenant, strings.Join(step.Argv, "\x00"), step.Sandbox()}}
 		nearest, holds, err := k.find(step.Checkout, &f)
 		if err != nil {
@@ -127,6 +132,11 @@ func (k *Keeper) Prepare(ctx context.Context, step *Step) (*Result, error) {
 			if err := wait(ctx, step, ended); err != nil {
 				return nil, err
 			}
+			continue
+		}
+		if isFirst && round < mostResults && !holds && k.added.Load() != added { // a step may have ended since the search
+			k.land(f)
+			nearest.Release(0)
 			continue
 		}
 		if isFirst {
@@ -285,6 +295,7 @@ func (k *Keeper) keep(r *Result, step *Step) {
 	r.expiry = time.AfterFunc(mostAge, func() { k.drop(r) })
 	all := slices.Concat([]*Result{r}, k.kept[step.Tenant])
 	k.kept[step.Tenant] = slices.Clone(all)
+	k.added.Add(1)
 	k.mu.Unlock()
 	for i, kept := range all {
 		if most -= kept.bytes; most < 0 || i >= mostResults {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -43,7 +44,11 @@ func asAgent(do func()) {
 	if os.Geteuid() == 0 {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		group, _ := unix.SetfsgidRetGid(confine.NobodyID) // neither call reports errors
+		// A change of ids makes the thread forget the signal that it is to get when the worker's parent dies.
+		var signal int32
+		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0)
+		defer unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(signal), 0, 0, 0) //nolint:errcheck // it fails only for no signal's number
+		group, _ := unix.SetfsgidRetGid(confine.NobodyID)                 // neither call reports errors
 		user, _ := unix.SetfsuidRetUid(confine.NobodyID)
 		defer unix.Setfsgid(group) //nolint:errcheck // as above
 		defer unix.Setfsuid(user)  //nolint:errcheck // as above

@@ -19,10 +19,17 @@ import (
 // A Record is what a step saw of a checkout, and wrote to it. It is immutable, and keeps no branch.
 type Record struct {
 	observed branch.Observation
-	digest   Digest
+	sorted   []string
+	parts    []part
 }
 
-// A Digest covers what a checkout shows to the questions of one Record.
+// A part has some names that are compared together. The first are few, since another checkout may differ early.
+type part struct {
+	names  []string
+	digest Digest
+}
+
+// A Digest covers what a checkout shows to some of the questions of a Record.
 type Digest = [sha256.Size]byte
 
 // Take is Of for all that a step did since Checkout.Observe. The result is nil if no record can hold all of that.
@@ -36,35 +43,36 @@ func Take(checkout *branch.Checkout) (*Record, error) {
 
 // Of returns the record of an observation, from which the caller may have removed what does not matter to it.
 func Of(checkout *branch.Checkout, observed branch.Observation) (*Record, error) {
-	files, err := checkout.Digest(observed.Names)
-	return &Record{observed, withSearches(files, observed.Searches)}, err
-}
-
-func withSearches(digest Digest, searches []branch.Searched) Digest {
-	for _, search := range searches {
-		digest = sha256.Sum256(slices.Concat(digest[:], search.Hits[:]))
+	const mostNames = 256
+	r := &Record{observed: observed, sorted: slices.Sorted(slices.Values(observed.Names))}
+	for at := 0; at < len(observed.Names); {
+		names := observed.Names[at:min(at+min(1+at/4, mostNames), len(observed.Names))]
+		digest, err := checkout.Digest(names, r.sorted)
+		if err != nil {
+			return nil, err
+		}
+		r.parts, at = append(r.parts, part{names, digest}), at+len(names)
 	}
-	return digest
+	return r, nil
 }
 
-// HoldsOn reports whether a checkout that no program has changed shows the same, and what it shows. It records those reads.
+// HoldsOn reports whether a checkout that no program has changed shows the same. If not, it gives a digest of the
+// first difference. It records its reads, and stops there: until then, the step would have read much the same.
 func (r *Record) HoldsOn(checkout *branch.Checkout) (holds bool, shown Digest, err error) {
-	files, err := checkout.Digest(r.observed.Names)
-	if err != nil || withSearches(files, r.observed.Searches) != r.digest {
-		return false, files, err
+	for _, part := range r.parts {
+		if shown, err = checkout.Digest(part.names, r.sorted); err != nil || shown != part.digest {
+			return false, shown, err
+		}
 	}
-	searches := slices.Clone(r.observed.Searches)
-	for i, search := range searches {
+	for _, search := range r.observed.Searches {
 		hits, err := checkout.Branch().Search(search.Query)
 		if branch.Errno(err) == syscall.EINVAL { // the step would be told so
-			return false, files, nil
-		} else if err != nil {
-			return false, files, err
+			return false, Digest{}, nil
+		} else if shown = branch.HitsDigest(hits); err != nil || shown != search.Hits {
+			return false, shown, err
 		}
-		searches[i].Hits = branch.HitsDigest(hits)
 	}
-	shown = withSearches(files, searches)
-	return shown == r.digest, shown, nil
+	return true, Digest{}, nil
 }
 
 // WrittenBytes is how much SaveWrites gives.

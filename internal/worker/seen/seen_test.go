@@ -184,3 +184,23 @@ func TestAStepThatUsesMoreThanFilesHasNoRecord(t *testing.T) {
 		}
 	}
 }
+
+// A step that a hostile change has led to read a great deal must not use up the quota of checks that lack that change.
+func TestAComparisonStopsAtTheFirstDifference(t *testing.T) {
+	hostile := checkOut(t, branchtest.New(t, map[string]string{"script": "flood"}), 0)
+	hostile.Observe()
+	_, err := hostile.Branch().ReadFile("script")
+	must(t, err)
+	for n := range 1000 {
+		_, _ = hostile.Branch().Stat(fmt.Sprint("missing", n))
+	}
+	record, err := seen.Take(hostile)
+	must(t, err)
+	other := checkOut(t, branchtest.New(t, map[string]string{"script": "rest"}), 0)
+	_, _, before := other.Branch().Served(-1)
+	holds, _, err := record.HoldsOn(other)
+	must(t, err)
+	if _, _, after := other.Branch().Served(-1); holds || after != before+1 {
+		t.Errorf("it holds: %v, after %d reads", holds, after-before)
+	}
+}
