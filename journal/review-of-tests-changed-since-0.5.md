@@ -8,7 +8,7 @@ Each verdict is that of a model that wrote none of the change.
 | --- | --- | --- |
 | `TestRefresh`, keeping processes | it wants the old bytes through an old descriptor | as strict: the bytes and counts are exact, and it also wants the note |
 | `TestOpenFilesFollowTypedChangesOfSize`, after a restart | its appender only writes, and a reader keeps the old size | as strict: an append still meets the kernel's size with no lookup before it |
-| `TestHeldFilesThroughMoves` | four corrections after fresh seeds | each mends the story and not the judge. But it excused a split lock after a restart, which was [a bug](bugs/lock-splits-untold.md), and no longer does. It still judges no use of a file that the agent unlinked |
+| `TestHeldFilesThroughMoves` | four corrections after fresh seeds | each mends the story and not the judge. But it excused a split lock after a restart, and any read of a file that the agent had unlinked. Both hid bugs ([one](bugs/lock-splits-untold.md), [two](bugs/replaced-files-old-bytes-commit-untold.md)), and are judged now |
 | `TestARunLandsOrKeepsAllOfItsWork` | its open branches move | stricter, with the same seeds and judge |
 | `TestAMoveChangesNeitherWhatLandsNorWhatIsKept` | it stopped comparing rivals' diffs, and saves after each conflict on both sides | the first would have hidden a lost diff, so it now compares net lines, and 8,000 seeds pass. The second hides only the extra conflict that has its own expected failure |
 | `apply-fails-on-an-old-worker` and `old-worker-lands-half-of-dropped-work` | deleted with the translation for 0.4 | weaker, since nothing else gave a new worker's dropped work to an old one. The second is back for 0.5, with the first's three cases |

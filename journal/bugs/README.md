@@ -36,6 +36,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An open writer overwrote a rival's bytes](open-writer-overwrites-a-rivals-bytes.md) | branch | fixed |
 | [A use of an old file was counted as told, or undid other repairs](busy-server-reads-old-bytes-untold.md) | branch | fixed |
 | [A lock stayed on an old file, and nobody was told](lock-splits-untold.md) | branch | fixed |
+| [A file that the agent had replaced gave stale bytes untold](replaced-files-old-bytes-commit-untold.md) | branch | fixed |
 | [An edited file passed for a log that had grown](edited-file-passes-for-a-log.md) | branch | fixed |
 | [A repair paid a debt with a like name](repair-pays-with-a-like-name.md) | branch | fixed |
 | [HEAD kept what a refresh dropped](head-keeps-what-a-refresh-dropped.md) | git | fixed |

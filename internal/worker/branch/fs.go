@@ -305,7 +305,8 @@ func (f FS) Rename(from, to string) error {
 func (f FS) Open(path string) (h *Handle, err error) {
 	err = f.withFile("open", path, func(found *file) error {
 		found.handles++
-		h = &Handle{f.Branch, found, path}
+		h = &Handle{branch: f.Branch, file: found, path: path}
+		f.Branch.old.removed.add(h)
 		return nil
 	})
 	return h, err
@@ -316,16 +317,25 @@ type Handle struct {
 	branch *Branch
 	file   *file
 	path   string // as opened, for errors
+	// source is the path of the committed file that it was made from, and old is set once the branch has moved past that.
+	source string
+	old    *OldFile
 }
 
 // Stat describes the file.
 func (h *Handle) Stat() (agent.Info, error) {
-	return call(h.branch, nil, "stat", h.path, func() (agent.Info, error) { return h.branch.fileInfo(h.file), nil })
+	return call(h.branch, nil, "stat", h.path, func() (agent.Info, error) {
+		h.noteRead()
+		return h.branch.fileInfo(h.file), nil
+	})
 }
 
 // ReadAt reads part of the file. A short count means its end.
 func (h *Handle) ReadAt(p []byte, offset int64) (int, error) {
-	return query(h.branch, nil, "read", h.path, func() (int, error) { return h.branch.readForAgent(h.file, p, offset) })
+	return query(h.branch, nil, "read", h.path, func() (int, error) {
+		h.noteRead()
+		return h.branch.readForAgent(h.file, p, offset)
+	})
 }
 
 // WriteAt writes all of p.
@@ -342,6 +352,7 @@ func (h *Handle) Truncate(size int64) error {
 func (h *Handle) Close() {
 	h.branch.mu.Lock()
 	defer h.branch.mu.Unlock()
+	h.branch.old.removed.delete(h)
 	h.file.handles--
 	h.branch.release(h.file)
 }

@@ -28,6 +28,8 @@ type oldFiles struct {
 	used []*OldFile
 	// kept counts those that programs hold.
 	kept atomic.Int64
+
+	removed removedFiles
 }
 
 // An OldFile is what a path held before a move.
@@ -66,7 +68,7 @@ func (o *oldFiles) leave(b *Branch, e *entry, seen uint64) {
 		f.writtenNs = e.shownNs
 	}
 	f.handles++
-	o.left[e.path] = &OldFile{handle: Handle{b, f, e.path}, info: b.fileInfo(f), base: e.base, changed: e.changed, seen: seen}
+	o.left[e.path] = &OldFile{handle: Handle{branch: b, file: f, path: e.path}, info: b.fileInfo(f), base: e.base, changed: e.changed, seen: seen}
 }
 
 // changeTo says what a path's holders would find there, if it went from one committed file, which it had at seen, to another.
@@ -217,6 +219,7 @@ func (o *oldFiles) told(b *Branch) {
 		if d.useReported && d.rewritten(b) {
 			old.wasRead = false
 			old.watchedAgain.Store(true)
+			o.removed.toWatch.Store(true)
 		}
 		return d.useReported
 	})

@@ -246,6 +246,7 @@ func (r *rebase) moveEntry(e *entry) error {
 		return err
 	}
 	r.old.leave(r.Branch, e, r.seen)
+	r.old.removed.outdate(e.path, r.seen)
 	mayMerge, old := r.mayMerge(e, c), *e
 	r.forget(e)
 	defer r.unlink(&old)

@@ -41,6 +41,7 @@ func (b *Branch) discard() {
 	b.sealed, b.lostWrite = nil, false
 	for _, e := range b.entries {
 		b.old.leave(b, e, b.version)
+		b.old.removed.outdate(e.path, b.version)
 		b.unlink(e)
 		b.notice(e.path)
 	}

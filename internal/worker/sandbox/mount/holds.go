@@ -117,6 +117,26 @@ func (m *Mount) rewatchOld() {
 		}
 		return !isKept
 	})
+	if m.fs.WatchesRemoved() {
+		for n, handle := range m.nodes.removedFiles() {
+			if handle.WatchedAgain() {
+				m.kernel.dropContent(n)
+			}
+		}
+	}
+}
+
+// removedFiles returns those that programs have removed, and may still hold.
+func (t *tree) removedFiles() map[*node]*branch.Handle {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	removed := map[*node]*branch.Handle{}
+	for _, n := range t.byID {
+		if handle, is := n.handle.(*branch.Handle); is {
+			removed[n] = handle
+		}
+	}
+	return removed
 }
 
 // withAlias tells the kernel a file's attributes by another name, which drop must take away.
