@@ -131,9 +131,18 @@ func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
 	contains(t, c.exits(1, "rotate", "certificates").stderr, "older version")
 	restart(old, "worker-2") // until the last step, each can be undone
 	restart(c, "worker-2")
-	old.ok("backup", filepath.Join(t.TempDir(), "backup"))
+	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
+	old.ok("backup", before)
+	c.ok("backup", before)
 	restart(c, "gateway-1")
 	old.sh("touch still-served")
+	c.ok("backup", after)
+	back := newCluster(t)
+	back.program = old.program
+	back.ok(append([]string{"up"}, oneOfEach...)...)
+	contains(t, back.exits(1, "restore", after).stderr, "has format 2")
+	back.ok("restore", before)
+	back.ok("down")
 	contains(t, old.exits(1, "backup", filepath.Join(t.TempDir(), "backup")).stderr, "older than the cluster")
 
 	for _, node := range []string{"sequencer-1", "worker-2"} {
@@ -160,4 +169,20 @@ func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
 		c.sh("touch " + node)
 		c.ok("node", "stop", "--kill", node)
 	}
+}
+
+func TestNoCheckHasASetUpWhileAWorkerMayPassOverIt(t *testing.T) {
+	c, _ := upRelease(t, lastRelease, oneOfEach...)
+	const prelude = pythonRaises + `
+from branchyard.cluster import Cluster, ClusterError
+cluster, request = Cluster.from_environment(), {"tenant": {"name": "red", "requiredCheck": ["true"], "checkSetup": ["true"]}}
+`
+	for _, node := range []string{"store-1", "sequencer-1", "gateway-1", "worker-1"} {
+		if node == "worker-1" {
+			c.python(prelude + `raises(ClusterError, cluster.call, "SetTenant", request)`)
+		}
+		c.ok("node", "stop", node)
+		c.ok("node", "start", node)
+	}
+	c.python(prelude + `assert cluster.call("SetTenant", request)["checkSetup"] == ["true"]`)
 }

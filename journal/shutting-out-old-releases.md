@@ -28,6 +28,8 @@ a worker of 0.4 had to be kept out, so all of them gave way to one number: the o
 - **A gateway refuses every call of an older Go client.** Those name no release, and neither does a user's own Connect client, which the manual allows.
   Refusing both would have broken that program for nothing. Every released client accepts no compression, and the library's default accepts gzip, so that tells them apart.
 - **0.5's program may do everything but back up an upgraded cluster.** Its backup would drop files' ages, and `make` could then keep a stale output after a restore.
+  Its `restore` would drop them too, so such a backup has format 2. A backup from before the last restart keeps format 1, and is the way back.
+- **A set-up for checks waits for the upgrade,** since a worker of 0.5 would run the check without it.
 
 Given up: the client asked a cluster for its images before any request that 0.3 would have misread. A general check would cost each command a round trip,
 so only `backup` and `rotate certificates`, which ask anyway, refuse an older cluster. Gateways of 0.4 and later refuse a field that they do not know.

@@ -1,7 +1,7 @@
 // Package backup saves one snapshot of a cluster to a file, and loads it into a new cluster.
 //
 // A backup is a tar archive compressed with zstd, whose checksum covers all of it. Its first entry is branchyard.json:
-// the format (1), the version, the tenants, the policy, the images, what is retained, and the clusters that the workspace has been in,
+// the format, the version, the tenants, the policy, the images, what is retained, and the clusters that the workspace has been in,
 // which let a git export continue. Then come files/PATH, and an entry named context, counter, message, queue or
 // snapshot for each value, with its key in the extended header BRANCHYARD.key. The queue's values are as package queue
 // stores them. A snapshot is a SavedRun, with its owner in BRANCHYARD.tenant. Images' parts come last, each in an entry
@@ -29,8 +29,11 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
+// A backup of a cluster that has been upgraded to 0.6 has the later format, so that 0.5 refuses it. That program would drop
+// files' ages and some settings. An earlier one can still be restored there, to go back.
+const firstFormat, format = 1, 2
+
 const (
-	format       = 1
 	manifestName = "branchyard.json"
 	filePrefix   = "files/"
 	contextName  = "context"
@@ -167,7 +170,11 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
 			used := committedBytes(status)
-			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, used, policy, oldest}, err
+			written := format
+			if caller.OldestRelease < upgrade.This {
+				written = firstFormat
+			}
+			return &manifest{written, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, used, policy, oldest}, err
 		}
 	}
 }

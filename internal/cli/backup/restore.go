@@ -54,7 +54,7 @@ func Open(file *os.File) (*Backup, error) {
 		switch {
 		case header.Name == manifestName:
 			return json.NewDecoder(content).Decode(&b.manifest)
-		case b.manifest.Format != format:
+		case b.manifest.Format < firstFormat || b.manifest.Format > format:
 			return io.EOF
 		case strings.HasPrefix(header.Name, filePrefix):
 			b.Files++
@@ -74,10 +74,10 @@ func Open(file *os.File) (*Backup, error) {
 		}
 		return nil
 	})
-	if b.manifest.Format != format && b.manifest.Format != 0 {
-		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", path, b.manifest.Format, format)
+	if b.manifest.Format > format {
+		return nil, fmt.Errorf("%s has format %d, and this program reads up to format %d", path, b.manifest.Format, format)
 	}
-	if err == nil && b.manifest.Format == 0 {
+	if err == nil && b.manifest.Format < firstFormat {
 		err = errors.New("it has no " + manifestName)
 	}
 	if err != nil {
