@@ -41,3 +41,16 @@ So only a list of plain `go` commands qualifies, and `-exec=/bin/true` keeps `go
 **A wrong guess** was that removing an entry's output removes the entry. Outputs are named by content, and vet's report of no findings is empty. The check wrote an empty output for another package, which revived the key, and a change that vet refuses landed. `setup-keeps-go-sound.sh` found it.
 
 **Renewal.** Comparing how far the trunk has moved would take reading it. So the step runs again, on a copy of its last result, once checks have used eight times the CPU that this last took. That bounds its cost at an eighth. After a cold step, the factor is one.
+
+## What it costs
+
+CPU seconds for a run that adds a function and lands, in the sandboxes and the worker together. Each was followed by the same check on a local disk with a warm cache, on the same three cores of a busy machine.
+
+| | first | later | the disk | ratio of each pair |
+| --- | ---: | ---: | ---: | ---: |
+| golang/tools, vendored: `go test` of eight packages, nine changes | 98 | 18.8 to 26.5 | 9.0 to 12.3 | 1.7 to 2.5 |
+| zustand's sources: `tsc` after `npm ci` of 11 local archives, four changes | 7.3 | 4.5 to 5.2 | 4.4 to 4.9 | 0.9 to 1.1 |
+
+Go on the disk also repeats the results of tests that did not change, which a check never does. Python was not measured.
+
+Not built: sending checks to workers that are warm, and a faster `go test` for agents. The worker's own work of comparing and copying is not charged to the run.

@@ -26,15 +26,16 @@ var (
 	takesValue = []string{"-o", "-p", "-run", "-exec", "-mod", "-tags", "-vet", "-count", "-timeout", "-covermode", "-coverpkg"}
 )
 
-// pathGuard keeps an image that searches the workspace for programs from running one of those as go.
-const pathGuard = `case :$PATH in *:/workspace*|*:[!/]*|*:) echo 'branchyard: PATH leads into the workspace, so Go stays cold' >&2; exit; esac; `
+// guard keeps the variables of an image, or secrets, from leading Go to the workspace's programs, toolchains or headers.
+const guard = `cold() { echo "branchyard: a variable leads into the workspace, so the set-up step builds nothing" >&2; exit; }; ` +
+	`case :$PATH in *:[!/]*|*:) cold; esac; case $(unset PWD OLDPWD; export -p) in */workspace*|*-toolexec*|*-overlay*) cold; esac; `
 
 // compileOnly returns a command that compiles what a step does, if it does nothing else. That runs no test binary.
 func compileOnly(argv []string) (command []string, ok bool) {
 	if len(argv) != 3 || argv[0] != "sh" || argv[1] != "-c" {
 		return nil, false
 	}
-	script, compiles := pathGuard+"failed=0", false
+	script, compiles := guard+"failed=0", false
 	for _, line := range separator.Split(noTests.Replace(argv[2]), -1) {
 		words := strings.Fields(line)
 		at := slices.IndexFunc(words, func(word string) bool { return !safeVariable.MatchString(word) })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -51,7 +52,7 @@ func (f *fixture) place(content string) Place {
 	return Place{checkout, func(_ []string, cache string) (time.Duration, error) {
 		f.runs.Add(1)
 		read, err := b.ReadFile("go.sum")
-		return time.Second, errors.Join(err, os.WriteFile(cache+"/out", fmt.Appendf(nil, "%-102400s", read), 0o600), f.during())
+		return time.Second, errors.Join(err, os.WriteFile(cache+"/go-mod", fmt.Appendf(nil, "%-102400s", read), 0o600), f.during())
 	}}
 }
 
@@ -75,7 +76,7 @@ func (f *fixture) check(step *Step) (ran bool) {
 	defer result.Release(time.Second)
 	f.must(f.keeper.Caches.Maintain(time.Now()))
 	want, _ := step.Checkout.Branch().ReadFile("go.sum")
-	if got, _ := os.ReadFile(result.Cache + "/out"); strings.TrimSpace(string(got)) != string(want) {
+	if got, _ := os.ReadFile(result.Cache + "/go-mod"); strings.TrimSpace(string(got)) != string(want) {
 		f.Errorf("a check of %q got the cache of %.10q", want, got)
 	}
 	return f.runs.Load() > before
@@ -103,7 +104,7 @@ func TestATenantsResultsPushOutOnlyItsOwn(t *testing.T) {
 	f.series("blue", "make", "a")
 	f.series("blue", "make all", "A")
 	f.must(f.keeper.Caches.Maintain(time.Now()))
-	if held, _ := filepath.Glob(f.keeper.Caches.Dir + "/tmp/*/out"); len(held) != 2+3 {
+	if held, _ := filepath.Glob(f.keeper.Caches.Dir + "/tmp/*/go-mod"); len(held) != 2+3 {
 		t.Errorf("%d results are on the disk", len(held))
 	}
 	f.must(os.RemoveAll(f.keeper.Caches.Dir + "/tmp"))
@@ -166,6 +167,19 @@ func TestOnlyAStepThatRunsNoCodeCountsAsCompiling(t *testing.T) {
 	} {
 		if command, ok := compileOnly([]string{"sh", "-c", step}); ok {
 			t.Errorf("%q became %q", step, command)
+		}
+	}
+}
+
+func TestNoVariableLeadsTheStepToTheWorkspace(t *testing.T) {
+	for variable, builds := range map[string]bool{
+		"PWD=/workspace": true, "GOFLAGS=-mod=mod": true, "PATH=bin:/bin": false, "PATH=/bin:": false, "PATH=/workspace/bin": false,
+		"GOPROXY=file:///workspace/proxy": false, "GOFLAGS=-toolexec=./x": false,
+	} {
+		shell := exec.Command("/bin/sh", "-c", guard+"echo builds")
+		shell.Env = []string{"PATH=/usr/bin:/bin", variable}
+		if said, err := shell.Output(); err != nil || len(said) > 0 != builds {
+			t.Errorf("with %s, it said %q: %v", variable, said, err)
 		}
 	}
 }

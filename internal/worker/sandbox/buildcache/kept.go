@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,6 +71,9 @@ func SeedGo(from, to string, withModules bool) error {
 // SealGo makes Go's builds in a cache true for any checkout, by removing those whose keys may leave out an input.
 // Only go commands that ran no test may have written them. With prune, it also removes what is unused since SeedGo.
 func SealGo(cache string, prune bool) error {
+	if err := keepOnly(cache, GoBuild, GoModules); err != nil { // such as the cache of a C compiler
+		return err
+	}
 	var others []string
 	hasC := false
 	err := eachGoFile(cache, func(path string, info fs.FileInfo) error {
@@ -96,6 +100,23 @@ func SealGo(cache string, prune bool) error {
 		return err
 	}
 	return eachGoFile(cache, removeIfDangling)
+}
+
+func keepOnly(cache string, names ...string) error {
+	top, err := os.OpenRoot(cache)
+	if err != nil {
+		return err
+	}
+	defer top.Close()
+	for name, err := range namesIn(top) {
+		if err == nil && !slices.Contains(names, name) {
+			err = removeEntry(top, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // removeIfDangling removes a key whose output is gone. A check would revive it by writing the same bytes, such as none.
