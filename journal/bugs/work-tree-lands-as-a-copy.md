@@ -10,4 +10,7 @@
 
 At first the copy still landed if the folder had committed files, as when a refresh brought in a rival's. A tester found that. A work tree is now scratch in any folder.
 
-**Test.** `faults/git/work-tree-lands-as-a-copy.sh`, `faults/git/rivals-file-makes-a-work-tree-land.sh`, `faults/git/nested-repository-loses-work.sh` and `TestRandomNestedTreesLandNoCopyAndLoseNoEdit`.
+It also still landed from a snapshot of 0.5, which has the folder's files and not its `.git`. The saved repository says where each work tree was, so `RelinkWorkTrees` writes that file again, unless the agent removed it.
+A clone's repository is gone from such a snapshot, and nothing tells the folder from a new project's. That one still lands, as it did in 0.5, and is a known issue.
+
+**Test.** `faults/upgrades/old-snapshots-work-tree-lands-as-a-copy.sh`, `faults/git/work-tree-lands-as-a-copy.sh`, `faults/git/rivals-file-makes-a-work-tree-land.sh`, `faults/git/nested-repository-loses-work.sh` and `TestRandomNestedTreesLandNoCopyAndLoseNoEdit`.

@@ -121,6 +121,7 @@ func (s *session) fetchSnapshot(id string) (*pb.SavedRun, error) {
 	if err := saved.UnmarshalVT(pb.KeptMessage(encoded)); err != nil || saved.Format != savedFormat && saved.Format != newerFormat {
 		return nil, cannotStart("Snapshot %q is in a format that this worker cannot read.", id)
 	}
+	branch.RelinkWorkTrees(saved.Branch)
 	s.screenRepository(saved)
 	return saved, nil
 }
