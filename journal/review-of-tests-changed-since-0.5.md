@@ -49,3 +49,44 @@ Each verdict is that of a model that wrote none of the change.
 | `TestABranchsFilesAreExactAndRecorded` | it left a path alone once a rival had changed it unseen | weaker, since nothing judged a first read there. It now requires one of the versions that the path has had, and goes on from that |
 | the same | its log need only be text, and no longer short | as strict in effect, since the files are random bytes |
 | `check-passes-out-of-processes-without-cgroups` | only its header | as strict |
+
+## The layout of `faults/`, and CI
+
+| test | change | verdict |
+| --- | --- | --- |
+| every case | grouped by the manual's pages | as strict: 951 cases before and after, with the same expected failures. Two shared a name, so one is now `archive-with-mixed-layers-is-refused` |
+| `await`, `within`, `node_field` | one copy each | as strict: each wait that was allowed to fail became `within`. The limits are the old ones, now by the clock and not by a count of tries |
+| `.ci/run` | stages side by side | as strict: the same commands, and a failure planted in each of 16 steps failed it |
+| `faults/run` | two lanes | weaker: a case with a misspelt lane ran in neither, and CI passed. Every header is now checked before a lane is chosen. A planted fault, broken set-up, kill, failing variant and passing expected failure each fail it |
+| seven end-to-end tests | run beside others, with more clusters at once | as strict: no assertion or limit changed |
+
+## Releases before 0.5
+
+| test | change | verdict |
+| --- | --- | --- |
+| twelve scripts, the case `old-program` and three end-to-end tests that mixed this version with 0.1, 0.3 or 0.4 | replaced by `older-releases-are-refused` | as strict for the new rule: it wants the refusal of each program and node that did the harm, for each of the three releases, and the data whole afterwards |
+| `new-import-skips-check-at-old-gateway`, `TestAClientSendsNoRunThatAnOlderClusterWouldMisread` | deleted with the client's check | dropped with their promise. A new client at a whole cluster of 0.3 or earlier can be misread, and nothing tests that |
+| `TestEveryFieldThatTheLastReleaseLacksWaitsForTheUpgrade` | deleted | weaker: it also caught the next new field of a run. `TestARunHasNoFieldThatTheLastReleaseLacks` now does |
+| `default-reverts-imports-of-0.4`, `old-worker-commits-a-stale-total` | the cluster stops for the upgrade | as strict: the same data and assertions |
+| the tests of upgrades and of stored data | the last release is 0.5 | stricter: 0.4 stays among those whose data must open |
+
+## Admission
+
+| test | change | verdict |
+| --- | --- | --- |
+| `sharemodel`, a wide commit | the load is drawn anew, seed 19 became an expected failure, and three seeds that pass took its place | weaker for that seed: with its old generator it now fails too, at 63%. It hides no regression that could be found. On equal loads, seeds 1 to 60 are short 3 times with the admission of 0.5 and with this one, on the same seeds, all among the 20 with wide commits. The README now names wide commits |
+| `TestSharesHoldAfterAnOutage` | its own function | as strict: the same seed, flood and faults |
+| `TestARunThatReservesAFewFilesIsAbortedOnlyForAShareThatIsLacking` | an abort where it wanted a kill | stricter: the holder must also land |
+| three tests of `admission` | new calls and fields | as strict: no bound changed |
+| the checker's order of versions | it excuses a version that `log` leaves out | as strict in effect: only the queue's are left out, and any effect in one would still differ from the final state |
+| the judge's `Started` | no earlier than the run's acceptance | right by its definition. Demand still counts from the run's arrival |
+| `overload-never-ends` | 20 s that bound a worker's backlog, for three minutes that judged the rate | it would have passed with no metric at all, and no longer does. It is weaker in that no test judges the rate after an overload: only `bench overload` gives that |
+
+## Downloads, and cases that need other tools or kernels
+
+| test | change | verdict |
+| --- | --- | --- |
+| `downloads-stay-warm` and the Go tests of pip's cache | pip's cases ask to share it | weaker for the default, which no longer keeps pip warm. `go` is stricter |
+| `TestOnlyKnownCachesAreShared` | fewer variables may lead to the cache | stricter |
+| Bazel's output and Poetry's environment | `state-named-by-path-is-shared` | it tries both tools' places, but runs neither tool |
+| a tenant's limit on processes, and a missing cipher | `TestACommandHearsOfItsTenantsLimitOnProcesses`, `TestADiskThatCannotHoldAVolumeIsFoundAtTheStart` | they cover the causes, on whichever kernel runs them |

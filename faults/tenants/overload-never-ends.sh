@@ -21,6 +21,7 @@ look() {
 	grep -q "^5s: $runs runs offered\|^[1-9][0-9]*s: $runs runs offered\|^checking" bench.log
 }
 await 120 look
+[ -n "${CONTROL:-}" ] || ((most > 0)) || { echo "SETUP FAILED: the worker's metrics never showed a backlog"; exit 2; }
 ((most <= 5000)) || fail "$most runs waited at one worker"
 by run --dry-run --tenant t7 -- true >new.log 2>&1 || fail "a new run failed beside the backlog: $(cat new.log)"
 kill -9 "$(pid_of gateway-1)"
