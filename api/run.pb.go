@@ -1055,7 +1055,7 @@ type LiveRun struct {
 	DryRun *bool `protobuf:"varint,240,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
 	// Its place among its tenant's runs that are being checked or wait to be, from 1. Zero for any other run.
 	Place uint32 `protobuf:"varint,270,opt,name=place,proto3" json:"place,omitempty"`
-	// The run that must land or drop out before this one's checks start.
+	// The run that must land or drop out before this one can.
 	WaitsFor      string `protobuf:"bytes,271,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

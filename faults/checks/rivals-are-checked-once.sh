@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Each check reads what the other runs change. They take turns, so each is checked once and none is aborted, and a bad change among
-# them costs nothing more. In 0.5, four rivals took ten checks. The second round adds files in new folders, on a tenant that is known.
+# them costs nothing more. The check asks git, so none is made ahead. In 0.5, four rivals took ten checks. The second round adds files in new folders, on a tenant that is known.
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 2
 land 'mkdir src; for n in 1 2 3 4 5; do echo 0 >src/$n; done'
-must by tenant set red --required-check 'echo checking; text=$(find src -type f -exec cat {} +); sleep 1; ! echo "$text" | grep -q bad'
+must by tenant set red --required-check 'echo checking; git log -1 >/dev/null; text=$(find src -type f -exec cat {} +); sleep 1; ! echo "$text" | grep -q bad'
 start edit-1 red 'echo 1 >src/1'
 start bad red 'echo bad >src/5'
 for n in 2 3 4; do start "edit-$n" red "echo 1 >src/$n"; done

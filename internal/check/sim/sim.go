@@ -99,6 +99,8 @@ const (
 	Checked    Event = "check ran"
 
 	GotItsTurn     Event = "run waited for its turn to be checked"
+	CheckedAhead   Event = "check ran on top of changes that had yet to land"
+	MissedAhead    Event = "such a check's result did not hold"
 	KilledInLine   Event = "run was killed while it waited for that turn"
 	CheckedTooSoon Event = "check turned out to meet an earlier one"
 )
@@ -112,7 +114,7 @@ func Events() []Event {
 		Queued, Shed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
 		SnapshotLanded, SnapshotWasStale, FamilyHadLanded, BranchMoved, MovedOnSignal, Preempted, Interrupted,
 		QueuedRunLanded, QueuedRunWasLive, QueuedRunCancelled, QueuedRunRetried, PredecessorFailed, SchedulerReplaced,
-		QueueBackedUp, ToolLanded, ToolMoved, ToolClosed, Checked, GotItsTurn, KilledInLine, CheckedTooSoon,
+		QueueBackedUp, ToolLanded, ToolMoved, ToolClosed, Checked, GotItsTurn, CheckedAhead, MissedAhead, KilledInLine, CheckedTooSoon,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)
@@ -158,6 +160,8 @@ func (s shape) policy() *reservation.Policy {
 }
 
 type simulation struct {
+	// gitless says that checks ask for no history, and so can be made ahead.
+	gitless bool
 	*world.World
 	Options
 	Events map[Event]int

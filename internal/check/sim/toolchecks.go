@@ -19,11 +19,14 @@ import (
 func (p toolProcess) check() error {
 	p.sim.Events[Checked]++
 	history := p.Socket.(agent.History)
-	changed, err := changedByRun(history)
-	if err != nil {
-		return err
+	changed, err := []string(nil), error(nil)
+	if !p.sim.gitless {
+		if changed, err = changedByRun(history); err != nil {
+			return err
+		}
 	}
 	fmt.Fprintln(p.Stdout, checkedDigest(p.fs, changed))
+	tree := describeTree(p.fs, mergedDir)
 	if p.think(); p.hangs {
 		return p.clock.Sleep(time.Hour)
 	}
@@ -33,8 +36,11 @@ func (p toolProcess) check() error {
 	if err := writeFile(p.fs, readmeFile, readmeText); err != nil {
 		return err
 	}
-	dirty, err := history.Changed(agent.Uncommitted)
-	if len(dirty) > 0 || p.broken {
+	var dirty []string
+	if !p.sim.gitless {
+		dirty, err = history.Changed(agent.Uncommitted)
+	}
+	if len(dirty) > 0 || p.broken || strings.Contains(tree, poison) {
 		return errors.New(fmt.Sprint("it does not pass, and has changed ", dirty))
 	}
 	return err
@@ -68,7 +74,9 @@ func (s *simulation) judgeCheck(t *tool, record *checker.Record, before, landed 
 	for _, line := range slices.Concat(without(was, is), without(is, was)) {
 		changed = append(changed, strings.Fields(line)[0])
 	}
-	slices.Sort(changed)
+	if slices.Sort(changed); s.gitless {
+		changed = nil
+	}
 	output, err := s.fetchOutput(record)
 	if last := lastWord(output); t.broken || last != checkedDigest(landed, slices.Compact(changed)) {
 		s.failf("the check of %s did not pass on what landed: it printed %q (%v)", t.id, last, err)

@@ -11,9 +11,12 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
+const poison = "-poison"
+
 // rideTheTrain has a burst of tools wait for each other's checks, some of which fail or hang. Meanwhile runs are killed,
 // the leader and workers are lost, and the policy and the tenant's settings change.
 func (s *simulation) rideTheTrain() {
+	s.gitless = s.Chance(0.75)
 	s.setUpTools()
 	for range 3 { // a fourth change of settings would end the runs that met them all
 		s.meddle(func() {
@@ -27,7 +30,10 @@ func (s *simulation) rideTheTrain() {
 		t.tenant, t.hangs = checkedTenant, s.Chance(0.04)
 		if s.Chance(0.7) { // only its check meets the others
 			t.steps, t.edits = nil, slices.DeleteFunc(t.edits, func(edit toolEdit) bool { return edit.path != toolLog })
-			t.edits = append(t.edits, s.newFileOf(t.id))
+			t.edits = append(t.edits, newFileOf(t))
+			if s.Chance(0.8) {
+				t.edits = t.edits[len(t.edits)-1:]
+			}
 		}
 		if s.offerTool(t); s.Chance(0.1) {
 			s.meddle(func() {
@@ -61,14 +67,22 @@ func (s *simulation) changePolicy() {
 }
 
 // newFileOf returns an edit that every check reads, and that conflicts with no other.
-func (s *simulation) newFileOf(id string) toolEdit {
-	path := mergedDir + "/" + id
-	return toolEdit{path, func(fs branch.FS) error { return writeFile(fs, path, id+"\n") }}
+// A broken tool's also fails any other check that sees it.
+func newFileOf(t *tool) toolEdit {
+	path := mergedDir + "/" + t.id
+	if t.broken {
+		path += poison
+	}
+	return toolEdit{path, func(fs branch.FS) error { return writeFile(fs, path, t.id+"\n") }}
 }
 
 // noteTurn counts what a train has told a run.
 func (s *simulation) noteTurn(request *pb.Request, response *pb.Response) {
 	switch turn := request.GetCheck().GetTurn(); {
+	case response.GetAhead() != nil:
+		s.Events[CheckedAhead]++
+	case turn.GetMissed():
+		s.Events[MissedAhead]++
 	case turn.GetStep() == pb.Turn_WAITS && response != nil && response.Status == pb.Response_OK:
 		s.Events[GotItsTurn]++
 	case turn.GetStep() == pb.Turn_WAITS && response.GetReceipt().GetReason() == api.ReasonKill:

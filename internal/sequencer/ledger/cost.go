@@ -22,7 +22,7 @@ func work(request *pb.Request) uint64 {
 		return cost.Work(0, call.AddChunk.GetMutations())
 	case *pb.Request_Check:
 		turn := call.Check.GetTurn()
-		return callWork + uint64(len(call.Check.GetKeys())+len(turn.GetReads())+callWork*len(turn.GetChanges()))
+		return callWork + uint64(len(call.Check.GetKeys())+len(turn.GetReads())+callWork*len(turn.GetChanges())) + uint64(turn.GetCargo().SizeVT())/cost.BytesPerWork
 	case *pb.Request_Reserve:
 		return callWork + uint64(footprintSize(call.Reserve.GetWanted())+len(call.Reserve.GetServed()))
 	case *pb.Request_Retry:

@@ -54,16 +54,20 @@ func (ts *trains) hear(r *run, c *call, turn *pb.Turn) {
 	}
 	ts.release(r.Serial, &pb.Response{Status: pb.Response_WAITING})
 	r.turnHeard, t.heard = number, ts.clock
-	mayCheck, holds := t.Hear(ts.clock, r.Serial, turn), r.owner.Count() > 0
-	if !mayCheck && holds && (turn.Step == pb.Turn_CHECKS || ts.isPressed(r)) {
+	t.Hear(ts.clock, r.Serial, turn)
+	holds := r.owner.Count() > 0
+	if holds && ts.isPressed(r) && (turn.Step == pb.Turn_ASKS || turn.Step == pb.Turn_WAITS) {
 		t.Admit(ts.clock, r.Serial)
-		mayCheck = true
+	}
+	response := t.Answer(ts.clock, r.Serial)
+	if holds && turn.Step == pb.Turn_CHECKS { // others may be waiting for it
+		response.NotYourTurn = false
 	}
 	if turn.Step == pb.Turn_WAITS {
 		r.since = ts.state.swept // the wait uses none of its time
 	}
-	if mayCheck || turn.Step != pb.Turn_WAITS {
-		ts.answer(c, &pb.Response{NotYourTurn: !mayCheck})
+	if turn.Step != pb.Turn_WAITS || endsWait(response) {
+		ts.answer(c, response)
 	} else {
 		ts.waiting[r.Serial] = c
 		if ts.holdCall(&ts.held, c); holds && !slices.Contains(ts.holders, r.Serial) {
@@ -73,6 +77,8 @@ func (ts *trains) hear(r *run, c *call, turn *pb.Turn) {
 	ts.wake(t)
 }
 
+func endsWait(response *pb.Response) bool { return !response.NotYourTurn || response.Ahead != nil }
+
 // isPressed reports whether a run that has reservations must not wait for its turn. It has the token, or it keeps
 // another tenant waiting, or a run that it may itself be waiting for.
 func (ts *trains) isPressed(r *run) bool {
@@ -81,7 +87,7 @@ func (ts *trains) isPressed(r *run) bool {
 	}
 	for _, owner := range r.owner.Dependents() {
 		waiter := ts.state.runs.logged(owner.Serial)
-		if place, _ := ts.of(r).Place(waiter.Serial); place > 0 || waiter.tenant != r.tenant {
+		if place, _, _ := ts.of(r).Place(waiter.Serial); place > 0 || waiter.tenant != r.tenant {
 			return true
 		}
 	}
@@ -95,14 +101,19 @@ func (ts *trains) leave(r *run, receipt *api.Receipt) {
 	}
 	ts.release(r.Serial, &pb.Response{Status: pb.Response_ENDED, Receipt: receipt})
 	if t := ts.of(r); t != nil {
-		t.Leave(ts.clock, r.Serial)
+		t.Leave(ts.clock, r.Serial, receipt.Outcome == api.Committed)
 		ts.wake(t)
 	}
 }
 
 func (ts *trains) wake(t *tenantTrain) {
-	for _, serial := range t.Started() {
-		ts.release(serial, &pb.Response{})
+	for _, serial := range t.Woken() {
+		if c := ts.waiting[serial]; c == nil || c.reply == nil {
+			continue
+		}
+		if response := t.Answer(ts.clock, serial); endsWait(response) {
+			ts.release(serial, response)
+		}
 	}
 }
 
@@ -146,12 +157,12 @@ func (ts *trains) isGone(serial uint64) bool {
 func (ts *trains) describe(r *run) *api.LiveRun {
 	live := describe(r)
 	if t := ts.of(r); t != nil && r.turnHeard > 0 && !r.orphaned {
-		place, waitsFor := t.Place(r.Serial)
-		if live.Place = uint32(place); waitsFor != 0 {
+		place, waitsFor, checking := t.Place(r.Serial)
+		if live.Place = uint32(place); place > 0 && !checking {
 			live.State = "waiting"
-			if ahead := ts.state.runs.bySerial(waitsFor); ahead != nil {
-				live.WaitsFor = ahead.Run
-			}
+		}
+		if waitsFor != 0 && !ts.isGone(waitsFor) {
+			live.WaitsFor = ts.state.runs.logged(waitsFor).Run
 		}
 	}
 	return live

@@ -19,6 +19,7 @@ type pass struct {
 	kind, area uint64
 	reads      []uint32
 	length     time.Duration
+	replayable bool
 	// partial says that they have only settled, and may read more or fail.
 	partial bool
 	// rewritten has what the checks both read and changed. always says that those before them did so to some of the same.
@@ -33,15 +34,17 @@ type history []*pass
 type guess struct {
 	// These say that checks of its kind have been seen, and some for a change in its area.
 	knowsKind, knowsArea bool
-	// like is the narrowest of those that read some of its changes. Its own are taken to read the same.
+	// like is one of those that read some of its changes: that of its area, or else the narrowest. Its own are taken to read the same.
 	like *pass
 	// readByAll says that any check of its kind would read its changes, or those of its checks.
 	readByAll bool
+	// replayable says that the last of them could have been made ahead.
+	replayable bool
 }
 
 // add takes the Turn of a pass, and what its run changed before the checks.
 func (h *history) add(turn *pb.Turn, before []uint32, length time.Duration) {
-	p := &pass{kind: turn.Kind, area: turn.Area, reads: turn.Reads, length: length}
+	p := &pass{kind: turn.Kind, area: turn.Area, reads: turn.Reads, length: length, replayable: turn.Replayable}
 	p.rewritten = slices.DeleteFunc(slices.Clone(turn.Changes), func(key uint32) bool { return has(before, key) || !has(p.reads, key) })
 	p.always = len(p.rewritten) > 0
 	if earlier := h.ofKind(p.kind).whole(); len(earlier) > 0 {
@@ -88,19 +91,22 @@ func (h history) guess(turn *pb.Turn) (g guess) {
 	for _, p := range h.ofKind(turn.Kind) {
 		g.knowsKind, g.knowsArea = true, g.knowsArea || p.area == turn.Area
 		read := overlap(turn.Changes, p.reads)
-		if read && (g.like == nil || p.isBetterThan(g.like)) {
+		if read && (g.like == nil || p.isBetterThan(g.like, turn.Area)) {
 			g.like = p
 		}
 		if !p.partial {
 			missed, elsewhere, always = missed || !read, elsewhere || p.area != turn.Area, p.always
+			g.replayable = p.replayable && !p.always
 		}
 	}
 	g.readByAll = elsewhere && !missed || always
 	return g
 }
 
-func (p *pass) isBetterThan(older *pass) bool {
-	if p.partial != older.partial {
+func (p *pass) isBetterThan(older *pass, area uint64) bool {
+	if p.area == area || older.area == area {
+		return p.area == area
+	} else if p.partial != older.partial {
 		return older.partial
 	}
 	return len(p.reads) <= len(older.reads)

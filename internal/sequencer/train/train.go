@@ -1,11 +1,16 @@
 // Package train orders the checks of one tenant's runs, so that few of them are wasted.
 //
 // Two runs meet if one changes what the other, or its check, reads. Only one of them could land on a check that both
-// began at the same version. So the invariant is: a run gets its turn when it meets no older run that waits, and no run
-// that has a turn. A waiter thus waits only for an older run or a turn, and a turn that makes no progress lapses, so nobody
-// waits for ever.
+// began at the same version. So runs wait in a line, oldest first, and then start in a fixed order. The invariant is:
 //
-// A train is only a plan. It is in no log, each Turn says all that a new leader needs, and validation alone decides what
+//   - a run starts when it meets no older run in the line, and fewer started runs than the window;
+//   - it has the turn, and may land, when it meets no run that started before it;
+//   - until then it checks ahead, on top of those runs' changes.
+//
+// A window of one gives plain turns. Every wait is for an older or an earlier run, and one that makes no progress lapses,
+// so nobody waits for ever.
+//
+// A train is only a plan. It is in no log, each Turn says what a new leader needs, and validation alone decides what
 // lands. The package has no goroutine, clock or socket. See journal/the-train.md.
 package train
 
@@ -18,9 +23,9 @@ import (
 )
 
 const (
-	// sight bounds how many waiters, and how many turns, one run is compared with.
+	// sight bounds how many waiters, and how many started runs, one run is compared with.
 	sight = 256
-	// A turn lapses once its checks have read nothing new for slower times as long as recent ones took in all.
+	// A run lapses once its checks have read nothing new for slower times as long as recent ones took in all.
 	slower        = 3
 	leastPatience = 10 * time.Second
 	// firstPatience stands in for that until a check has passed.
@@ -29,10 +34,11 @@ const (
 
 // A Train is one tenant's. The zero value is empty. It is not safe for concurrent use.
 type Train struct {
-	line    []*rider // oldest run first
-	turns   []*rider // in the order of their starts
+	line    []*rider // all of them, oldest run first
+	started []*rider // in the order of their starts
 	history history
-	started []uint64
+	window  window
+	woken   []uint64
 }
 
 type rider struct {
@@ -42,19 +48,21 @@ type rider struct {
 	// asked has the changes without those of its checks.
 	asked []uint32
 
+	// blocker keeps it from starting, or else from having the turn.
 	blocker   *rider
 	followers []*rider // that have had it as their blocker
 
-	onTurn, lapsed  bool
-	began, advanced time.Duration // when its turn did
-	lastTurn        time.Duration // how long the one before took
+	started, lapsed bool
+	began, advanced time.Duration // when its latest check did
+	lastTurn        time.Duration // how long the one before this took
+	early
 }
 
-// Hear takes a run's newest Turn, and reports whether the run may go on with its checks.
-func (t *Train) Hear(now time.Duration, serial uint64, turn *pb.Turn) (mayCheck bool) {
+// Hear takes a run's newest Turn. Answer follows.
+func (t *Train) Hear(now time.Duration, serial uint64, turn *pb.Turn) {
 	if turn.Step == pb.Turn_LEAVES {
-		t.Leave(now, serial)
-		return false
+		t.Leave(now, serial, false)
+		return
 	}
 	at, found := t.find(serial)
 	if !found {
@@ -63,74 +71,117 @@ func (t *Train) Hear(now time.Duration, serial uint64, turn *pb.Turn) (mayCheck 
 	r := t.line[at]
 	grew := len(turn.Reads) != len(r.GetReads())
 	r.Turn = turn
-	defer t.reviewFollowers(now, r)
 	switch turn.Step {
-	case pb.Turn_ASKS, pb.Turn_WAITS:
-		if turn.Step == pb.Turn_ASKS {
-			t.standUp(now, r)
-		}
+	case pb.Turn_ASKS:
+		t.standUp(now, r)
 		t.review(now, r)
-		return r.onTurn
+	case pb.Turn_WAITS:
+		t.hearOfEarlyEnd(now, r)
+		t.review(now, r)
+	case pb.Turn_CHECKS:
+		if t.start(now, r); grew {
+			r.advanced = now
+		}
+		if t.hearOfCheck(r); turn.Settled {
+			t.history.glimpse(turn)
+		}
 	case pb.Turn_PASSED:
 		t.start(now, r)
-		t.history.add(turn, r.asked, now-r.began)
+		t.history.add(turn, r.asked, max(r.took, now-r.began))
 		r.guess = guess{}
-		return true
 	}
-	if t.start(now, r); grew {
-		r.advanced = now
-	}
-	if turn.Settled {
-		t.history.glimpse(turn)
-	}
-	return !t.startedTooSoon(r)
+	t.reviewFollowers(now, r)
 }
 
-// standUp ends the turn of a run that asks for another. Those that waited for it and are older go first.
+// Answer returns what to say to a run's newest Turn.
+func (t *Train) Answer(now time.Duration, serial uint64) *pb.Response {
+	at, found := t.find(serial)
+	if !found {
+		return &pb.Response{}
+	}
+	switch r := t.line[at]; {
+	case r.Step == pb.Turn_PASSED:
+		return &pb.Response{}
+	case r.Step == pb.Turn_CHECKS:
+		return &pb.Response{NotYourTurn: r.spoiled || t.startedTooSoon(r)}
+	case r.blocker == nil:
+		r.missed = r.missed || r.spoiled || r.withdrawn // that would be no news
+		r.begin(now, false, nil)
+		return &pb.Response{}
+	default:
+		ahead := t.sendAhead(now, r)
+		return &pb.Response{NotYourTurn: true, Ahead: ahead}
+	}
+}
+
+// begin notes that a run has been told to check, on top of some others.
+func (r *rider) begin(now time.Duration, isAhead bool, basis []*rider) {
+	r.began, r.advanced, r.lapsed = now, now, false
+	r.isAhead, r.basis, r.spoiled, r.withdrawn, r.ended = isAhead, basis, false, false, false
+}
+
+// standUp puts a run back in the line that asks for another turn. Those that waited for it and are older go first.
 func (t *Train) standUp(now time.Duration, r *rider) {
-	if !r.onTurn {
+	if !r.started {
 		return
 	}
 	if r.Lost {
 		t.history.forget(r.guess.like)
 	}
-	t.endTurn(r)
+	t.spoilThoseOn(r)
+	t.stop(r)
 	r.lastTurn = now - r.began
 }
 
-// startedTooSoon reports whether what the checks have really read shows that a run meets an earlier turn.
+// startedTooSoon reports whether what the checks have really read shows that a run meets an earlier one, and lacks its changes.
 func (t *Train) startedTooSoon(r *rider) bool {
-	earlier := t.turns[:slices.Index(t.turns, r)]
-	return slices.ContainsFunc(last(earlier), func(other *rider) bool {
-		return !other.lapsed && (overlap(r.Changes, other.Reads) || overlap(other.Changes, r.Reads))
+	return slices.ContainsFunc(t.before(r), func(other *rider) bool {
+		if other.lapsed || slices.Contains(r.basis, other) {
+			return false
+		} else if r.isAhead { // it will wait for the other before it lands
+			return !other.withdrawn && overlap(other.Changes, r.Reads)
+		}
+		return overlap(r.Changes, other.Reads) || overlap(other.Changes, r.Reads)
 	})
 }
 
 // Leave takes a run out, if it is in.
-func (t *Train) Leave(now time.Duration, serial uint64) {
-	if at, found := t.find(serial); found {
-		r := t.line[at]
-		t.line, r.blocker = slices.Delete(t.line, at, at+1), nil
-		t.endTurn(r)
-		t.reviewFollowers(now, r)
+func (t *Train) Leave(now time.Duration, serial uint64, landed bool) {
+	at, found := t.find(serial)
+	if !found {
+		return
 	}
+	r := t.line[at]
+	if landed {
+		t.window.landed(r.took > 0 && !r.missed)
+	} else if t.spoilThoseOn(r) {
+		t.window.narrow()
+	}
+	t.line = slices.Delete(t.line, at, at+1)
+	t.stop(r)
+	t.reviewFollowers(now, r)
 }
 
-// Admit gives a waiter its turn at once, whomever it meets.
+// Admit gives a run the turn at once, whomever it meets.
 func (t *Train) Admit(now time.Duration, serial uint64) {
 	if at, found := t.find(serial); found {
-		t.start(now, t.line[at])
+		r := t.line[at]
+		t.start(now, r)
+		r.blocker, r.admitted, t.woken = nil, true, append(t.woken, serial)
 	}
 }
 
-// Tick lets the turns lapse that are overdue, and takes out those whose runs are gone.
-// The checks of a lapsed turn go on, and it may still land, but nobody waits for it.
+// Tick lets the checks lapse that are overdue, and takes out those whose runs are gone.
+// A check that has lapsed goes on, and its run may still land, but nobody waits for it.
 func (t *Train) Tick(now time.Duration, gone func(serial uint64) bool) {
-	for _, r := range slices.Clone(t.turns) {
+	for _, r := range slices.Clone(t.started) {
+		waits := r.blocker != nil && r.Step == pb.Turn_WAITS && (r.ended || !r.isAhead || r.spoiled)
 		if gone(r.serial) {
-			t.Leave(now, r.serial)
-		} else if idle := now - r.advanced; !r.lapsed && idle > leastPatience && idle > t.patience(r) {
-			r.lapsed = true
+			t.Leave(now, r.serial, false)
+		} else if idle := now - r.advanced; !r.lapsed && !waits && idle > leastPatience && idle > t.patience(r) {
+			if r.lapsed = true; t.spoilThoseOn(r) {
+				t.window.narrow()
+			}
 			t.reviewFollowers(now, r)
 		}
 	}
@@ -141,32 +192,36 @@ func (t *Train) patience(r *rider) time.Duration {
 	if known {
 		return max(slower*usual, 2*r.lastTurn)
 	}
-	// Each turn that has lapsed may only be slow. So the next gets as long as the first has had.
-	return max(firstPatience, 2*r.lastTurn, r.began-t.turns[0].began)
+	// Each check that has lapsed may only be slow. So the next gets as long as the first has had.
+	return max(firstPatience, 2*r.lastTurn, r.began-t.started[0].began)
 }
 
-// Started returns the runs that have got a turn since it was last called.
-func (t *Train) Started() (serials []uint64) {
-	serials, t.started = t.started, nil
+// Woken returns the runs whose answers may have changed since it was last called.
+func (t *Train) Woken() (serials []uint64) {
+	serials, t.woken = t.woken, nil
 	return serials
 }
 
 // Place returns where a run stands, counting from 1, and the run that it waits for. Each is zero if there is none.
-func (t *Train) Place(serial uint64) (place int, waitsFor uint64) {
+// A run that is checking ahead does both.
+func (t *Train) Place(serial uint64) (place int, waitsFor uint64, checking bool) {
 	at, found := t.find(serial)
 	if !found {
-		return 0, 0
+		return 0, 0, false
 	}
 	r := t.line[at]
-	if r.onTurn {
-		return slices.Index(t.turns, r) + 1, 0
+	if r.blocker != nil {
+		waitsFor = r.blocker.serial
 	}
-	for _, other := range t.turns {
+	if r.started {
+		return slices.Index(t.started, r) + 1, waitsFor, r.blocker == nil || r.Step == pb.Turn_CHECKS
+	}
+	for _, other := range t.started {
 		if other.serial > serial {
 			at++
 		}
 	}
-	return at + 1, r.blocker.serial
+	return at + 1, waitsFor, false
 }
 
 // Empty reports whether no run is in the train.
@@ -177,30 +232,71 @@ func (t *Train) find(serial uint64) (at int, found bool) {
 }
 
 func (t *Train) start(now time.Duration, r *rider) {
-	if !r.onTurn {
-		r.onTurn, r.blocker, r.began, r.advanced = true, nil, now, now
-		t.turns, t.started = append(t.turns, r), append(t.started, r.serial)
+	if !r.started {
+		r.started, r.blocker, r.began, r.advanced = true, nil, now, now
+		t.started, t.woken = append(t.started, r), append(t.woken, r.serial)
 	}
 }
 
-func (t *Train) endTurn(r *rider) {
-	if at := slices.Index(t.turns, r); at >= 0 {
-		t.turns = slices.Delete(t.turns, at, at+1)
+func (t *Train) stop(r *rider) {
+	if at := slices.Index(t.started, r); at >= 0 {
+		t.started = slices.Delete(t.started, at, at+1)
 	}
-	r.onTurn, r.lapsed = false, false
+	r.started, r.lapsed, r.blocker, r.early = false, false, nil, early{}
 }
 
-// review starts a waiter, or has it follow the nearest run that it meets. So a run that leaves wakes few others.
+// before returns the nearest of the runs that have started before one.
+func (t *Train) before(r *rider) []*rider {
+	if r.started {
+		return last(t.started[:slices.Index(t.started, r)])
+	}
+	return last(t.started)
+}
+
+// review moves a run on as far as it may go, and has it follow what is then in its way. So a run that leaves wakes few others.
 func (t *Train) review(now time.Duration, r *rider) {
-	if r.onTurn {
+	if r.admitted {
 		return
 	}
-	r.guess = t.history.guess(r.Turn)
-	if blocker := t.firstInTheWay(r); blocker == nil {
-		t.start(now, r)
-	} else if blocker != r.blocker {
-		r.blocker, blocker.followers = blocker, append(blocker.followers, r)
+	if r.guess = t.history.guess(r.Turn); r.ended && !r.withdrawn { // it is known what it reads
+		r.guess = guess{knowsKind: true, knowsArea: true}
 	}
+	var blocker *rider
+	if !r.started {
+		blocker = t.nearestInLine(r)
+	}
+	if blocker == nil {
+		blocker = t.startBehind(now, r, t.ahead(r))
+	}
+	if blocker != nil && blocker != r.blocker {
+		blocker.followers = append(blocker.followers, r)
+	}
+	if r.blocker = blocker; r.started {
+		t.woken = append(t.woken, r.serial)
+	}
+}
+
+// startBehind starts a run if it can do anything behind some others. It returns the one whose news it needs next.
+func (t *Train) startBehind(now time.Duration, r *rider, ahead []*rider) (blocker *rider) {
+	if len(ahead) == 0 {
+		t.start(now, r)
+		r.advanced = now
+		return nil
+	}
+	if r.started && (r.ended || len(ahead) < t.window.size()) {
+		return ahead[len(ahead)-1]
+	} else if r.started || !r.GoesAhead || !r.guess.replayable || len(ahead) >= t.window.size() {
+		return ahead[0]
+	} else if _, lacking := cargoOf(ahead); lacking != nil {
+		return lacking
+	}
+	for _, other := range ahead {
+		if other.Area == r.Area && !r.guess.knowsArea && !r.guess.readByAll { // that one will show what else it needs
+			return other
+		}
+	}
+	t.start(now, r)
+	return ahead[len(ahead)-1]
 }
 
 // reviewFollowers follows any news of a run. A follower that starts is such news too.
@@ -214,33 +310,38 @@ func (t *Train) reviewFollowers(now time.Duration, first *rider) {
 			if follower.blocker != r {
 				continue
 			}
+			waited := !follower.started
 			follower.blocker = nil
-			if t.review(now, follower); follower.onTurn {
+			if t.review(now, follower); waited && follower.started {
 				changed = append(changed, follower)
 			}
 		}
 	}
 }
 
-func (t *Train) firstInTheWay(r *rider) *rider {
-	meets := func(other *rider) bool {
-		// Until a check of some kind, or in some area, has shown what it reads, the others there let it.
-		scouts := !r.guess.knowsKind || !r.guess.knowsArea && other.Area == r.Area
-		alike := other.Kind == r.Kind && (scouts || r.guess.readByAll || other.guess.readByAll)
-		return alike || r.mayRead(other.Changes) || other.mayRead(r.Changes)
-	}
+// nearestInLine returns an older run that has yet to start, and that a run meets.
+func (t *Train) nearestInLine(r *rider) *rider {
 	at, _ := t.find(r.serial)
 	for _, other := range slices.Backward(last(t.line[:at])) {
-		if !other.onTurn && meets(other) {
-			return other
-		}
-	}
-	for _, other := range slices.Backward(last(t.turns)) {
-		if !other.lapsed && meets(other) {
+		if !other.started && r.meets(other) {
 			return other
 		}
 	}
 	return nil
+}
+
+// ahead returns the started runs that are to land before a run.
+func (t *Train) ahead(r *rider) []*rider {
+	return slices.DeleteFunc(slices.Clone(t.before(r)), func(other *rider) bool {
+		return other.lapsed || !r.meets(other) && !slices.Contains(r.basis, other)
+	})
+}
+
+func (r *rider) meets(other *rider) bool {
+	// Until a check of some kind, or in some area, has shown what it reads, the others there let it.
+	scouts := !r.guess.knowsKind || !r.guess.knowsArea && other.Area == r.Area
+	alike := other.Kind == r.Kind && (scouts || r.guess.readByAll || other.guess.readByAll)
+	return alike || r.mayRead(other.Changes) || other.mayRead(r.Changes)
 }
 
 func (r *rider) mayRead(changes []uint32) bool {

@@ -58,6 +58,8 @@ type observer struct {
 	checkout *Checkout
 	names    map[string]bool
 	bytes    int
+	// outer is that of an Observation which this one is within.
+	outer *observer
 }
 
 // A state tells whether a changed entry has changed again.
@@ -76,18 +78,27 @@ func stateOf(e *entry) state {
 	return s
 }
 
-// Observe begins an Observation. It comes before any program has changed the checkout.
+// Observe begins an Observation, perhaps within another. It comes before any program has changed the checkout.
 func (c *Checkout) Observe() {
 	c.branch.mu.Lock()
 	defer c.branch.mu.Unlock()
-	c.branch.sights.observer = &observer{checkout: c, names: map[string]bool{}}
+	c.branch.sights.observer = &observer{checkout: c, names: map[string]bool{}, outer: c.branch.sights.observer}
+}
+
+// EndInnerObservations leaves only the first that is under way.
+func (c *Checkout) EndInnerObservations() {
+	c.branch.mu.Lock()
+	defer c.branch.mu.Unlock()
+	for s := &c.branch.sights; s.observer.outer != nil; {
+		s.observer = s.observer.outer
+	}
 }
 
 // SeeHistory says that a program has been told of commits, which no name stands for.
 func (c *Checkout) SeeHistory() {
 	c.branch.mu.Lock()
 	defer c.branch.mu.Unlock()
-	if o := c.branch.sights.observer; o != nil {
+	for o := c.branch.sights.observer; o != nil; o = o.outer {
 		o.Partial = true
 	}
 }
@@ -96,6 +107,7 @@ func (o *observer) see(name string) {
 	if o == nil || o.names[name] {
 		return
 	}
+	o.outer.see(name)
 	c, path := o.checkout, strings.TrimSuffix(name, "/")
 	within := keys.Parent(path)
 	if path != name {
@@ -112,7 +124,9 @@ func (o *observer) see(name string) {
 }
 
 func (o *observer) search(query agent.Query, hits []agent.Hit, err error) {
-	if o == nil || o.Partial {
+	if o == nil {
+		return
+	} else if o.outer.search(query, hits, err); o.Partial {
 		return
 	}
 	if o.Partial = err != nil || slices.ContainsFunc(o.checkout.branch.entries, o.isWritten); !o.Partial {
@@ -134,7 +148,7 @@ func (c *Checkout) Observed() (*Observation, error) {
 	b := c.branch
 	return call(b, nil, "list the reads in", ".", func() (*Observation, error) {
 		o := b.sights.observer
-		b.sights.observer = nil
+		b.sights.observer, o.outer = o.outer, nil
 		var removed, dirs, files []*entry
 		for _, e := range b.entries {
 			if !o.isWritten(e) {

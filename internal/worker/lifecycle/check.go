@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +53,8 @@ func (s *session) land(staged func()) error {
 var errSettingsChanged = errors.New("the policy or its tenant's settings changed before it could pass its checks and land")
 
 func (s *session) tryToLand(staged func()) error {
+	early, missed := &earlyResult{}, false
+	defer early.drop()
 	for {
 		if err := s.sealWork(); err != nil {
 			return err
@@ -69,13 +70,17 @@ func (s *session) tryToLand(staged func()) error {
 			return s.submit(staged)
 		}
 		s.setAside()
-		if ready, err := s.takeTurn(checks); err != nil {
+		if ready, err := s.takeTurn(checks, early); err != nil {
 			return err
 		} else if !ready {
 			continue
 		}
-		switch err := s.checkAndSubmit(s, &checking{due: checks, tallies: map[checkID]branch.Tally{}}, staged); {
-		case errors.Is(err, rider.ErrTooSoon):
+		if early.argv == nil {
+			s.rider.Load(s.ctx, s.branch, missed)
+		}
+		err = s.checkAndSubmit(s, &checking{due: checks, tallies: map[checkID]branch.Tally{}, early: early}, staged)
+		switch missed = errors.Is(err, errMissed); {
+		case missed || errors.Is(err, rider.ErrTooSoon):
 			s.notice("%v", err)
 		case !errors.Is(err, errCheckAgain):
 			return err
@@ -101,32 +106,28 @@ var errCheckAgain = errors.New("the checks run again")
 func (s *session) checkAndSubmit(before *session, checks *checking, staged func()) error {
 	defer before.watch.pause()()
 	first := checks.due[0]
-	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !first.own, checkedUnder: s.checkedUnder}
+	c := s.newCheck(before, first)
 	c.earlierTally = checks.tallies[first.id()]
-	c.ctx, c.stop = context.WithCancelCause(s.ctx)
-	defer c.stop(nil)
-	guard := c.guard()
-	guard.Judge = judge{c}
-	c.watch.start(c)
-	defer c.watch.end()
-	var err error
-	if c.branch, err = before.branch.ForCheck(c.ctx, world{s.Run, c.stop}, guard); err != nil {
-		return c.because(err)
+	end, err := c.startCheck(before, c.guard())
+	if err != nil {
+		return err
 	}
-	defer c.branch.Close()
-	c.watch.resume()
+	defer end()
 
-	endReports := s.rider.Report(c.ctx, c.branch, c.stop)
-	err = c.setUpAndCheck(first, before.branch)
-	if err = cmp.Or(endReports(), err); err == nil {
+	if checks.replayable, err = c.checkOrReplay(first, before.branch, checks.early); err == nil {
 		err = c.sealCheck(checks)
 	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {
 		err = s.blameMerge(c.branch.MergedUnder(first.ofRule), failed)
 	}
+	if err == nil && len(checks.due) > 0 && s.leave == nil { // the first needed no sandbox
+		resume := c.watch.pause()
+		err = s.reenterSlot()
+		resume()
+	}
 	if err == nil && len(checks.due) > 0 {
 		err = s.checkAndSubmit(c, checks, staged)
 	} else if err == nil {
-		s.rider.Passed(c.ctx, c.branch)
+		s.rider.Passed(c.ctx, c.branch, checks.replayable && before == s)
 		err = c.submit(staged)
 	}
 	conflict, lost := errors.AsType[*branch.Conflict](c.because(err))
@@ -152,6 +153,31 @@ func (s *session) checkAndSubmit(before *session, checks *checking, staged func(
 		return err
 	}
 	return errCheckAgain
+}
+
+// newCheck returns the session of a check that follows another session, whose clock has been stopped.
+func (s *session) newCheck(before *session, first check) *session {
+	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused(), imposed: !first.own, checkedUnder: s.checkedUnder}
+	c.ctx, c.stop = context.WithCancelCause(s.ctx)
+	return c
+}
+
+// startCheck gives such a session its branch, and starts its clock.
+func (s *session) startCheck(before *session, guard branch.Guard) (end func(), err error) {
+	guard.Judge = judge{s}
+	s.watch.start(s)
+	if s.branch, err = before.branch.ForCheck(s.ctx, world{s.Run, s.stop}, guard); err != nil {
+		err = s.because(err)
+		s.watch.end()
+		s.stop(nil)
+		return nil, err
+	}
+	s.watch.resume()
+	return func() {
+		s.branch.Close()
+		s.watch.end()
+		s.stop(nil)
+	}, nil
 }
 
 // blameMerge has the agent work again when a rule's check fails on files that were merged. That is a conflict,

@@ -53,6 +53,9 @@ type checking struct {
 	passed  []pass
 	results results
 	tallies map[checkID]branch.Tally
+	// early may stand for the first check, and replayable says that it could have.
+	early      *earlyResult
+	replayable bool
 }
 
 func ruleCheck(command string) check {

@@ -12,16 +12,23 @@ import (
 // A run is in its tenant's train from when its work is sealed until it ends, or its agent has work again. It waits
 // with no slot and with its clock stopped. See package train.
 
-// takeTurn reports whether some checks may start. If not, it has waited, and they must be listed again.
-func (s *session) takeTurn(checks []check) (ready bool, err error) {
+// takeTurn reports whether some checks may start. If not, it has waited or checked ahead, and they must be listed again.
+func (s *session) takeTurn(checks []check, early *earlyResult) (ready bool, err error) {
 	if s.rider == nil && s.optimized() {
 		s.rider = newRider(s.Run)
 	}
-	s.rider.Board(s.branch, checks[len(checks)-1].argv)
-	if err := s.awaitTurn(); err != nil || s.leave != nil {
-		return true, err
+	s.rider.Board(s.branch, len(checks), checks[len(checks)-1].argv)
+	if ahead := s.rider.TakeAhead(); ahead != nil {
+		return false, s.checkAhead(checks[0], ahead, early)
 	}
-	return false, s.reenterSlot()
+	hadTurn := s.rider == nil || s.rider.HasTurn()
+	if err := s.awaitTurn(); err != nil {
+		return false, err
+	}
+	if s.leave == nil && (early.argv == nil || s.rider.HasAhead()) { // a result that is at hand needs no sandbox
+		return false, s.reenterSlot()
+	}
+	return hadTurn, nil
 }
 
 func (s *session) awaitTurn() error {

@@ -24,6 +24,8 @@ const (
 	settledAfter = time.Second
 	// These bound the leader's work. A larger set is sampled, so a run may then miss one that it meets.
 	mostChanges, mostReads = 128, 1 << 18
+	// Nobody checks ahead on a change that is larger than this.
+	cargoBytes = 256 << 10
 )
 
 // ErrTooSoon stops a check that has turned out to meet an earlier one. It runs again at its turn.
@@ -46,35 +48,73 @@ type Rider struct {
 	// standing is the latest that is known, and is nil outside the train.
 	standing *pb.Turn
 	onTurn   bool
-	// steppedBack is set once a check has been stopped for ErrTooSoon. Only one is, so that the run gets somewhere.
+	// ahead is what the run has been told to check on, and isAhead says that it has been since it asked.
+	ahead   *pb.Ahead
+	isAhead bool
+	// steppedBack is set once a check has been stopped for ErrTooSoon. Only one at its turn is, so that the run gets somewhere.
 	steppedBack bool
 }
 
-// Board has the run ask for turns to check a sealed branch, unless it does so already. command is the last of its checks.
-func (r *Rider) Board(sealed *branch.Branch, command []string) {
+// Board has the run ask for turns to check a sealed branch with some commands, unless it does so already.
+// Only a single check is ever made ahead.
+func (r *Rider) Board(sealed *branch.Branch, commands int, last []string) {
 	if r == nil || r.standing != nil {
 		return
 	}
-	kind, area := xxhash.Sum64String(strings.Join(command, "\x00")), uint64(0)
+	kind, area := xxhash.Sum64String(strings.Join(last, "\x00")), uint64(0)
 	stake := branch.StakeOf(sealed)
 	for dir := range stake.Dirs {
 		area += xxhash.Sum64String(dir)
 	}
-	r.standing = &pb.Turn{Kind: kind, Area: area, Changes: sample(stake.Changes, mostChanges), Reads: sample(stake.Reads, mostReads)}
+	r.standing = &pb.Turn{Kind: kind, Area: area, GoesAhead: commands == 1, Changes: sample(stake.Changes, mostChanges), Reads: sample(stake.Reads, mostReads)}
 }
 
-// Await returns once the run has the turn. If that takes a wait, it first calls stepOut.
+// Await returns once the run has the turn, or has something for TakeAhead. If that may take a wait, it first calls stepOut.
 func (r *Rider) Await(ctx context.Context, stepOut func()) error {
 	if r == nil || r.onTurn {
 		return nil
 	}
-	response, err := r.Call(ctx, r.next(pb.Turn_ASKS))
-	if err == nil && response.NotYourTurn {
-		stepOut()
-		_, err = r.Call(ctx, r.next(pb.Turn_WAITS))
+	response, err := &pb.Response{NotYourTurn: true}, error(nil)
+	if !r.isAhead { // or it has a place already
+		response, err = r.Call(ctx, r.next(pb.Turn_ASKS))
 	}
-	r.onTurn, r.standing.Lost = err == nil, false
+	if err == nil && response.NotYourTurn && response.Ahead == nil {
+		stepOut()
+		response, err = r.Call(ctx, r.next(pb.Turn_WAITS))
+	}
+	r.ahead, r.isAhead = response.GetAhead(), response.GetAhead() != nil
+	r.onTurn, r.standing.Lost, r.standing.Early = err == nil && !r.isAhead, false, pb.Turn_NONE
 	return err
+}
+
+// TakeAhead returns, once, what the run has been told to check on top of.
+func (r *Rider) TakeAhead() (ahead *pb.Ahead) {
+	if r != nil {
+		ahead, r.ahead = r.ahead, nil
+	}
+	return ahead
+}
+
+// HasAhead reports whether TakeAhead would return anything.
+func (r *Rider) HasAhead() bool { return r != nil && r.ahead != nil }
+
+// Load comes before a check, and lets others check on top of the run's sealed branch.
+// missed says that a check which it made ahead was of no use.
+func (r *Rider) Load(ctx context.Context, sealed *branch.Branch, missed bool) {
+	if r != nil {
+		turn := r.next(pb.Turn_CHECKS)
+		turn.Cargo, _ = branch.CargoOf(sealed, cargoBytes) // without that, the others wait
+		turn.Missed = missed
+		_, _ = r.Call(ctx, turn) // the check's own calls meet any error
+	}
+}
+
+// WentAhead says that a check which was made ahead has ended.
+func (r *Rider) WentAhead(check *branch.Branch, passed bool) {
+	r.learn(check)
+	if r.standing.Early = pb.Turn_WENT_BADLY; passed {
+		r.standing.Early = pb.Turn_WENT_WELL
+	}
 }
 
 // HasTurn reports whether others may be waiting for the run.
@@ -105,8 +145,8 @@ func (r *Rider) Report(ctx context.Context, check *branch.Branch, stop func(erro
 		response, _ := r.Call(ctx, turn) // the check's own calls meet any error
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if !ended && response.GetNotYourTurn() && !r.steppedBack {
-			stopped, r.steppedBack = ErrTooSoon, true
+		if !ended && response.GetNotYourTurn() && (r.isAhead || !r.steppedBack) {
+			stopped, r.steppedBack = ErrTooSoon, r.steppedBack || !r.isAhead
 			stop(stopped)
 		} else if !ended {
 			r.Clock.AfterFunc(min(max(now.Sub(began)/4, soonestReport), latestReport), report)
@@ -123,10 +163,12 @@ func (r *Rider) Report(ctx context.Context, check *branch.Branch, stop func(erro
 }
 
 // Passed says that the last check has passed on a branch, which is sealed.
-func (r *Rider) Passed(ctx context.Context, check *branch.Branch) {
+func (r *Rider) Passed(ctx context.Context, check *branch.Branch, replayable bool) {
 	if r != nil {
 		r.learn(check)
-		_, _ = r.Call(ctx, r.next(pb.Turn_PASSED)) // the commit meets any error
+		turn := r.next(pb.Turn_PASSED)
+		turn.Replayable = replayable
+		_, _ = r.Call(ctx, turn) // the commit meets any error
 	}
 }
 
@@ -134,7 +176,7 @@ func (r *Rider) Passed(ctx context.Context, check *branch.Branch) {
 func (r *Rider) Lost(check *branch.Branch) {
 	if r != nil {
 		r.learn(check)
-		r.onTurn, r.standing.Lost = false, true
+		r.onTurn, r.standing.Lost, r.standing.GoesAhead = false, true, false
 	}
 }
 
@@ -143,7 +185,7 @@ func (r *Rider) Leave(ctx context.Context) {
 	if r != nil && r.standing != nil {
 		r.standing = &pb.Turn{}
 		_, _ = r.Call(ctx, r.next(pb.Turn_LEAVES)) // or its turn lapses
-		r.standing, r.onTurn = nil, false
+		r.standing, r.onTurn, r.ahead, r.isAhead = nil, false, nil, false
 	}
 }
 

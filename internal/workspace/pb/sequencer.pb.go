@@ -152,7 +152,7 @@ type Turn_Step int32
 const (
 	// It asks for a turn, and is answered at once.
 	Turn_ASKS Turn_Step = 0
-	// The same, and is answered once it has the turn.
+	// The same, and is answered once it has the turn, or something to check.
 	Turn_WAITS  Turn_Step = 1
 	Turn_CHECKS Turn_Step = 2
 	// Its checks have passed, and it is about to commit.
@@ -203,6 +203,57 @@ func (x Turn_Step) Number() protoreflect.EnumNumber {
 // Deprecated: Use Turn_Step.Descriptor instead.
 func (Turn_Step) EnumDescriptor() ([]byte, []int) {
 	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11, 0}
+}
+
+// With WAITS: what came of the check that it was last told to make ahead.
+type Turn_Early int32
+
+const (
+	// It was stopped, or there was none.
+	Turn_NONE       Turn_Early = 0
+	Turn_WENT_WELL  Turn_Early = 1
+	Turn_WENT_BADLY Turn_Early = 2
+)
+
+// Enum value maps for Turn_Early.
+var (
+	Turn_Early_name = map[int32]string{
+		0: "NONE",
+		1: "WENT_WELL",
+		2: "WENT_BADLY",
+	}
+	Turn_Early_value = map[string]int32{
+		"NONE":       0,
+		"WENT_WELL":  1,
+		"WENT_BADLY": 2,
+	}
+)
+
+func (x Turn_Early) Enum() *Turn_Early {
+	p := new(Turn_Early)
+	*p = x
+	return p
+}
+
+func (x Turn_Early) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Turn_Early) Descriptor() protoreflect.EnumDescriptor {
+	return file_branchyard_cluster_sequencer_proto_enumTypes[2].Descriptor()
+}
+
+func (Turn_Early) Type() protoreflect.EnumType {
+	return &file_branchyard_cluster_sequencer_proto_enumTypes[2]
+}
+
+func (x Turn_Early) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Turn_Early.Descriptor instead.
+func (Turn_Early) EnumDescriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11, 1}
 }
 
 type Request struct {
@@ -739,7 +790,9 @@ type Response struct {
 	ConfigTag     uint64 `protobuf:"fixed64,130,opt,name=config_tag,json=configTag,proto3" json:"config_tag,omitempty"`
 	ConfigIsDelta bool   `protobuf:"varint,131,opt,name=config_is_delta,json=configIsDelta,proto3" json:"config_is_delta,omitempty"`
 	// Answers a Turn: the run's checks should wait.
-	NotYourTurn   bool `protobuf:"varint,270,opt,name=not_your_turn,json=notYourTurn,proto3" json:"not_your_turn,omitempty"`
+	NotYourTurn bool `protobuf:"varint,270,opt,name=not_your_turn,json=notYourTurn,proto3" json:"not_your_turn,omitempty"`
+	// Answers a Turn that asks or waits: the run does not have the turn, but is to check on top of this.
+	Ahead         *Ahead `protobuf:"bytes,271,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +1035,13 @@ func (x *Response) GetNotYourTurn() bool {
 		return x.NotYourTurn
 	}
 	return false
+}
+
+func (x *Response) GetAhead() *Ahead {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
 }
 
 // Workloads compares the work that all workers have lately done for each tenant, for its weight.
@@ -1755,7 +1815,16 @@ type Turn struct {
 	// With CHECKS: they have read nothing new for a while.
 	Settled bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
 	// With ASKS and WAITS: its checks have run, and what they read has changed.
-	Lost          bool `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	// It can check on top of others' changes.
+	GoesAhead bool `protobuf:"varint,9,opt,name=goes_ahead,json=goesAhead,proto3" json:"goes_ahead,omitempty"`
+	// With the first CHECKS of each check, if the files are small enough.
+	Cargo *Cargo     `protobuf:"bytes,10,opt,name=cargo,proto3" json:"cargo,omitempty"`
+	Early Turn_Early `protobuf:"varint,11,opt,name=early,proto3,enum=branchyard.cluster.Turn_Early" json:"early,omitempty"`
+	// With the first CHECKS of its turn: that result was of no use.
+	Missed bool `protobuf:"varint,12,opt,name=missed,proto3" json:"missed,omitempty"`
+	// With PASSED: the check could have been made ahead.
+	Replayable    bool `protobuf:"varint,13,opt,name=replayable,proto3" json:"replayable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1846,6 +1915,131 @@ func (x *Turn) GetLost() bool {
 	return false
 }
 
+func (x *Turn) GetGoesAhead() bool {
+	if x != nil {
+		return x.GoesAhead
+	}
+	return false
+}
+
+func (x *Turn) GetCargo() *Cargo {
+	if x != nil {
+		return x.Cargo
+	}
+	return nil
+}
+
+func (x *Turn) GetEarly() Turn_Early {
+	if x != nil {
+		return x.Early
+	}
+	return Turn_NONE
+}
+
+func (x *Turn) GetMissed() bool {
+	if x != nil {
+		return x.Missed
+	}
+	return false
+}
+
+func (x *Turn) GetReplayable() bool {
+	if x != nil {
+		return x.Replayable
+	}
+	return false
+}
+
+// Cargo has the files that a run would land.
+type Cargo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*Cargo_File          `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cargo) Reset() {
+	*x = Cargo{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cargo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cargo) ProtoMessage() {}
+
+func (x *Cargo) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
+func (*Cargo) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Cargo) GetFiles() []*Cargo_File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+// Ahead has what is to land before a run, in order.
+type Ahead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cargoes       []*Cargo               `protobuf:"bytes,1,rep,name=cargoes,proto3" json:"cargoes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ahead) Reset() {
+	*x = Ahead{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ahead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ahead) ProtoMessage() {}
+
+func (x *Ahead) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ahead.ProtoReflect.Descriptor instead.
+func (*Ahead) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Ahead) GetCargoes() []*Cargo {
+	if x != nil {
+		return x.Cargoes
+	}
+	return nil
+}
+
 // Amend changes what the leader knows of a live run. No field ever falls, so a late copy changes nothing.
 type Amend struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1862,7 +2056,7 @@ type Amend struct {
 
 func (x *Amend) Reset() {
 	*x = Amend{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2068,7 @@ func (x *Amend) String() string {
 func (*Amend) ProtoMessage() {}
 
 func (x *Amend) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2081,7 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amend.ProtoReflect.Descriptor instead.
 func (*Amend) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Amend) GetTimeoutMs() uint32 {
@@ -1950,7 +2144,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2156,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2169,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Move) GetAttempt() *Attempt {
@@ -2028,7 +2222,7 @@ type MoveOffer struct {
 
 func (x *MoveOffer) Reset() {
 	*x = MoveOffer{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2234,7 @@ func (x *MoveOffer) String() string {
 func (*MoveOffer) ProtoMessage() {}
 
 func (x *MoveOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2247,7 @@ func (x *MoveOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOffer.ProtoReflect.Descriptor instead.
 func (*MoveOffer) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveOffer) GetWorker() string {
@@ -2093,7 +2287,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2299,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2312,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reserve) GetWanted() *Footprint {
@@ -2153,7 +2347,7 @@ type StageProof struct {
 
 func (x *StageProof) Reset() {
 	*x = StageProof{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2359,7 @@ func (x *StageProof) String() string {
 func (*StageProof) ProtoMessage() {}
 
 func (x *StageProof) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2372,7 @@ func (x *StageProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageProof.ProtoReflect.Descriptor instead.
 func (*StageProof) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StageProof) GetShard() uint32 {
@@ -2218,7 +2412,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2424,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2437,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Submit) GetCommit() *Commit {
@@ -2314,7 +2508,7 @@ type CheckedUnder struct {
 
 func (x *CheckedUnder) Reset() {
 	*x = CheckedUnder{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2520,7 @@ func (x *CheckedUnder) String() string {
 func (*CheckedUnder) ProtoMessage() {}
 
 func (x *CheckedUnder) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2533,7 @@ func (x *CheckedUnder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckedUnder.ProtoReflect.Descriptor instead.
 func (*CheckedUnder) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckedUnder) GetPolicyVersion() uint64 {
@@ -2369,7 +2563,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2575,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2588,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Permit) GetReviewed() bool {
@@ -2443,7 +2637,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2649,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2662,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -2537,7 +2731,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2743,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2756,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -2621,7 +2815,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2827,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2840,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -2732,7 +2926,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2938,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2951,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -2942,7 +3136,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3148,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3161,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Demand) GetTenant() string {
@@ -3021,7 +3215,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3227,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3240,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -3132,7 +3326,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3338,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3351,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -3235,7 +3429,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3441,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3454,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetHead) GetPin() bool {
@@ -3291,7 +3485,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3497,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3510,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRun) GetRun() string {
@@ -3352,7 +3546,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3558,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3571,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -3405,7 +3599,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3611,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3624,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -3458,7 +3652,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3664,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3677,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Kill) GetRun() string {
@@ -3517,7 +3711,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3723,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3736,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -3609,7 +3803,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3815,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3828,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -3700,6 +3894,68 @@ func (x *Configure) GetSetImage() *api.Image {
 	return nil
 }
 
+type Cargo_File struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any bytes.
+	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Zero for a removal.
+	Mode          uint32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cargo_File) Reset() {
+	*x = Cargo_File{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cargo_File) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cargo_File) ProtoMessage() {}
+
+func (x *Cargo_File) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cargo_File.ProtoReflect.Descriptor instead.
+func (*Cargo_File) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Cargo_File) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Cargo_File) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Cargo_File) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
@@ -3739,7 +3995,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x8b\v\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xbd\v\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -3775,7 +4031,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12'\n" +
 	"\x0fconfig_is_delta\x18\x83\x01 \x01(\bR\rconfigIsDelta\x12#\n" +
-	"\rnot_your_turn\x18\x8e\x02 \x01(\bR\vnotYourTurn\"\xde\x01\n" +
+	"\rnot_your_turn\x18\x8e\x02 \x01(\bR\vnotYourTurn\x120\n" +
+	"\x05ahead\x18\x8f\x02 \x01(\v2\x19.branchyard.cluster.AheadR\x05ahead\"\xde\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3866,7 +4123,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x120\n" +
 	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\x12-\n" +
-	"\x04turn\x18\x8e\x02 \x01(\v2\x18.branchyard.cluster.TurnR\x04turn\"\x98\x02\n" +
+	"\x04turn\x18\x8e\x02 \x01(\v2\x18.branchyard.cluster.TurnR\x04turn\"\x88\x04\n" +
 	"\x04Turn\x121\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1d.branchyard.cluster.Turn.StepR\x04step\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -3875,7 +4132,16 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x03(\aR\achanges\x12\x14\n" +
 	"\x05reads\x18\x06 \x03(\aR\x05reads\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12\x12\n" +
-	"\x04lost\x18\b \x01(\bR\x04lost\"?\n" +
+	"\x04lost\x18\b \x01(\bR\x04lost\x12\x1d\n" +
+	"\n" +
+	"goes_ahead\x18\t \x01(\bR\tgoesAhead\x12/\n" +
+	"\x05cargo\x18\n" +
+	" \x01(\v2\x19.branchyard.cluster.CargoR\x05cargo\x124\n" +
+	"\x05early\x18\v \x01(\x0e2\x1e.branchyard.cluster.Turn.EarlyR\x05early\x12\x16\n" +
+	"\x06missed\x18\f \x01(\bR\x06missed\x12\x1e\n" +
+	"\n" +
+	"replayable\x18\r \x01(\bR\n" +
+	"replayable\"?\n" +
 	"\x04Step\x12\b\n" +
 	"\x04ASKS\x10\x00\x12\t\n" +
 	"\x05WAITS\x10\x01\x12\n" +
@@ -3884,7 +4150,20 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"\x06PASSED\x10\x03\x12\n" +
 	"\n" +
-	"\x06LEAVES\x10\x04\"\x81\x02\n" +
+	"\x06LEAVES\x10\x04\"0\n" +
+	"\x05Early\x12\b\n" +
+	"\x04NONE\x10\x00\x12\r\n" +
+	"\tWENT_WELL\x10\x01\x12\x0e\n" +
+	"\n" +
+	"WENT_BADLY\x10\x02\"\x81\x01\n" +
+	"\x05Cargo\x124\n" +
+	"\x05files\x18\x01 \x03(\v2\x1e.branchyard.cluster.Cargo.FileR\x05files\x1aB\n" +
+	"\x04File\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"<\n" +
+	"\x05Ahead\x123\n" +
+	"\acargoes\x18\x01 \x03(\v2\x19.branchyard.cluster.CargoR\acargoes\"\x81\x02\n" +
 	"\x05Amend\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x1a\n" +
@@ -4070,135 +4349,144 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_sequencer_proto_rawDescData
 }
 
-var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(Turn_Step)(0),          // 1: branchyard.cluster.Turn.Step
-	(*Request)(nil),         // 2: branchyard.cluster.Request
-	(*Attempt)(nil),         // 3: branchyard.cluster.Attempt
-	(*Fence)(nil),           // 4: branchyard.cluster.Fence
-	(*Response)(nil),        // 5: branchyard.cluster.Response
-	(*Workloads)(nil),       // 6: branchyard.cluster.Workloads
-	(*Start)(nil),           // 7: branchyard.cluster.Start
-	(*Stale)(nil),           // 8: branchyard.cluster.Stale
-	(*Refusal)(nil),         // 9: branchyard.cluster.Refusal
-	(*Accept)(nil),          // 10: branchyard.cluster.Accept
-	(*Footprint)(nil),       // 11: branchyard.cluster.Footprint
-	(*Check)(nil),           // 12: branchyard.cluster.Check
-	(*Turn)(nil),            // 13: branchyard.cluster.Turn
-	(*Amend)(nil),           // 14: branchyard.cluster.Amend
-	(*Move)(nil),            // 15: branchyard.cluster.Move
-	(*MoveOffer)(nil),       // 16: branchyard.cluster.MoveOffer
-	(*Reserve)(nil),         // 17: branchyard.cluster.Reserve
-	(*StageProof)(nil),      // 18: branchyard.cluster.StageProof
-	(*Submit)(nil),          // 19: branchyard.cluster.Submit
-	(*CheckedUnder)(nil),    // 20: branchyard.cluster.CheckedUnder
-	(*Permit)(nil),          // 21: branchyard.cluster.Permit
-	(*Retry)(nil),           // 22: branchyard.cluster.Retry
-	(*Finish)(nil),          // 23: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 24: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 25: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 26: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 27: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 28: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 29: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 30: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 31: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 32: branchyard.cluster.Recall
-	(*Kill)(nil),            // 33: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 34: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 35: branchyard.cluster.Configure
-	nil,                     // 36: branchyard.cluster.Heartbeat.SilencesEntry
-	nil,                     // 37: branchyard.cluster.Configure.CommittedBytesEntry
-	(*GetChanges)(nil),      // 38: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 39: branchyard.v1.Receipt
-	(*Config)(nil),          // 40: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 41: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 42: branchyard.v1.Reservation
-	(*Changes)(nil),         // 43: branchyard.cluster.Changes
-	(*Entry)(nil),           // 44: branchyard.cluster.Entry
-	(*Commit)(nil),          // 45: branchyard.cluster.Commit
-	(*Body)(nil),            // 46: branchyard.cluster.Body
-	(*Searched)(nil),        // 47: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 48: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 49: branchyard.cluster.Mutation
-	(*Node)(nil),            // 50: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 51: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 52: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 53: branchyard.v1.Image
+	(Turn_Early)(0),         // 2: branchyard.cluster.Turn.Early
+	(*Request)(nil),         // 3: branchyard.cluster.Request
+	(*Attempt)(nil),         // 4: branchyard.cluster.Attempt
+	(*Fence)(nil),           // 5: branchyard.cluster.Fence
+	(*Response)(nil),        // 6: branchyard.cluster.Response
+	(*Workloads)(nil),       // 7: branchyard.cluster.Workloads
+	(*Start)(nil),           // 8: branchyard.cluster.Start
+	(*Stale)(nil),           // 9: branchyard.cluster.Stale
+	(*Refusal)(nil),         // 10: branchyard.cluster.Refusal
+	(*Accept)(nil),          // 11: branchyard.cluster.Accept
+	(*Footprint)(nil),       // 12: branchyard.cluster.Footprint
+	(*Check)(nil),           // 13: branchyard.cluster.Check
+	(*Turn)(nil),            // 14: branchyard.cluster.Turn
+	(*Cargo)(nil),           // 15: branchyard.cluster.Cargo
+	(*Ahead)(nil),           // 16: branchyard.cluster.Ahead
+	(*Amend)(nil),           // 17: branchyard.cluster.Amend
+	(*Move)(nil),            // 18: branchyard.cluster.Move
+	(*MoveOffer)(nil),       // 19: branchyard.cluster.MoveOffer
+	(*Reserve)(nil),         // 20: branchyard.cluster.Reserve
+	(*StageProof)(nil),      // 21: branchyard.cluster.StageProof
+	(*Submit)(nil),          // 22: branchyard.cluster.Submit
+	(*CheckedUnder)(nil),    // 23: branchyard.cluster.CheckedUnder
+	(*Permit)(nil),          // 24: branchyard.cluster.Permit
+	(*Retry)(nil),           // 25: branchyard.cluster.Retry
+	(*Finish)(nil),          // 26: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 27: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 28: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 29: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 30: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 31: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 32: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 33: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 34: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 35: branchyard.cluster.Recall
+	(*Kill)(nil),            // 36: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 37: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 38: branchyard.cluster.Configure
+	(*Cargo_File)(nil),      // 39: branchyard.cluster.Cargo.File
+	nil,                     // 40: branchyard.cluster.Heartbeat.SilencesEntry
+	nil,                     // 41: branchyard.cluster.Configure.CommittedBytesEntry
+	(*GetChanges)(nil),      // 42: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 43: branchyard.v1.Receipt
+	(*Config)(nil),          // 44: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 45: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 46: branchyard.v1.Reservation
+	(*Changes)(nil),         // 47: branchyard.cluster.Changes
+	(*Entry)(nil),           // 48: branchyard.cluster.Entry
+	(*Commit)(nil),          // 49: branchyard.cluster.Commit
+	(*Body)(nil),            // 50: branchyard.cluster.Body
+	(*Searched)(nil),        // 51: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 52: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 53: branchyard.cluster.Mutation
+	(*Node)(nil),            // 54: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 55: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 56: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 57: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
-	3,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
-	4,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
-	10, // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
-	12, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
-	17, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
-	19, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	22, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	23, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	24, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	25, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	29, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	30, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	33, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	34, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	35, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	32, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	31, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	38, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	4,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
+	5,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
+	11, // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
+	13, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
+	20, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
+	22, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
+	25, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	26, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	27, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	28, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	32, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	33, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	36, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	37, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	38, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	35, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	34, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	42, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	7,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	8,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	39, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	9,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	40, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	41, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	42, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	25, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	28, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	43, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	6,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	44, // 30: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	39, // 31: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
-	15, // 32: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
-	4,  // 33: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
-	14, // 34: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
-	13, // 35: branchyard.cluster.Check.turn:type_name -> branchyard.cluster.Turn
-	1,  // 36: branchyard.cluster.Turn.step:type_name -> branchyard.cluster.Turn.Step
-	3,  // 37: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
-	16, // 38: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
-	11, // 39: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	45, // 40: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	39, // 41: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	46, // 42: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	18, // 43: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	47, // 44: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	21, // 45: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	20, // 46: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
-	48, // 47: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	11, // 48: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	39, // 49: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	46, // 50: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	46, // 51: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	18, // 52: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	49, // 53: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	18, // 54: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	50, // 55: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	27, // 56: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	28, // 57: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	26, // 58: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	36, // 59: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
-	51, // 60: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	51, // 61: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	37, // 62: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
-	52, // 63: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	53, // 64: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	8,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	9,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	43, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	10, // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	44, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	45, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	46, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	28, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	31, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	47, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	7,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
+	16, // 30: branchyard.cluster.Response.ahead:type_name -> branchyard.cluster.Ahead
+	48, // 31: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	43, // 32: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	18, // 33: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
+	5,  // 34: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
+	17, // 35: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
+	14, // 36: branchyard.cluster.Check.turn:type_name -> branchyard.cluster.Turn
+	1,  // 37: branchyard.cluster.Turn.step:type_name -> branchyard.cluster.Turn.Step
+	15, // 38: branchyard.cluster.Turn.cargo:type_name -> branchyard.cluster.Cargo
+	2,  // 39: branchyard.cluster.Turn.early:type_name -> branchyard.cluster.Turn.Early
+	39, // 40: branchyard.cluster.Cargo.files:type_name -> branchyard.cluster.Cargo.File
+	15, // 41: branchyard.cluster.Ahead.cargoes:type_name -> branchyard.cluster.Cargo
+	4,  // 42: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
+	19, // 43: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
+	12, // 44: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	49, // 45: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	43, // 46: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	50, // 47: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	21, // 48: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	51, // 49: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	24, // 50: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	23, // 51: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
+	52, // 52: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	12, // 53: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	43, // 54: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	50, // 55: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	50, // 56: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	21, // 57: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	53, // 58: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	21, // 59: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	54, // 60: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	30, // 61: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	31, // 62: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	29, // 63: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	40, // 64: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
+	55, // 65: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	55, // 66: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	41, // 67: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
+	56, // 68: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	57, // 69: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -4229,16 +4517,16 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[12].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[23].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[33].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[14].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[25].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   36,
+			NumEnums:      3,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
