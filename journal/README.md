@@ -90,7 +90,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
 | [searches-as-reads](searches-as-reads.md) | How can an agent search the tree without having read all of it? |
 | [checks-on-what-lands](checks-on-what-lands.md) | On which files does a check run, and what if only its reads go stale? |
-| [the-train](the-train.md) | How do runs whose checks meet avoid wasting them? It has the design of checking ahead and batches |
+| [the-train](the-train.md) | How do runs whose checks meet avoid wasting them? When does a check count that ran on top of others' changes, and how would batches work? |
 | [watching-a-check](watching-a-check.md) | How does a worker see that a check met a limit, and what does that cost? |
 | [undoing-once](undoing-once.md) | How does an `apply` or a `revert` take effect only once? |
 | [restarting-lost-runs](restarting-lost-runs.md) | How does a run outlive its worker, with one receipt? |

@@ -87,7 +87,7 @@ A story lines up faults that chance would not, while the random ones go on. The 
 | 14 | Campaigns grow, and are paused, cancelled, retried and backed up. Their gateway is paused until another schedules them, and then returns. A tenth of the other seeds have campaigns too |
 | 15, 18 | Tools race in one small tree, with searches, checks and each way of going on after a conflict |
 | 16 | The same, while the workers have two sandboxes each and reach no replica of one shard |
-| 17 | A burst of tools [takes turns](the-train.md) at a required check. Some fail, hang or are killed. The leader or a worker is lost, and the policy or the tenant's settings change |
+| 17 | A burst of tools [takes turns](the-train.md) at a required check, or is checked ahead. Some fail, hang or are killed. The leader or a worker is lost, and the policy or the tenant's settings change |
 
 ## The planted bugs
 

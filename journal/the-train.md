@@ -8,8 +8,8 @@ A merge queue needs one check for each landing. But it has to be told by hand wh
 
 ## Turns, as built
 
-**The invariant** (`internal/sequencer/train`): a run gets its turn when it meets no older run that waits, and no run that has a turn.
-Two runs meet if one changes a key that the other, or its check, reads. Nothing else depends on the train: validation alone decides what lands.
+Two runs meet if one changes a key that the other, or its check, reads. **The invariant** (`internal/sequencer/train`): a run *starts* when it meets no older run that has yet to, and fewer started runs than the *window*.
+It has the *turn*, and may land, when it meets no run that started before it. A window of one gives plain turns. Nothing else depends on the train: validation alone decides what lands.
 
 | part | does |
 | --- | --- |
@@ -17,12 +17,13 @@ Two runs meet if one changes a key that the other, or its check, reads. Nothing 
 | `ledger/trains.go` | a train for each tenant, the calls that wait, and the rule for reservations. None of it is logged |
 | `worker/rider` | says what a run changes and what its checks have read, and waits |
 | `lifecycle/turn.go` | gives up the slot, and stops the clock |
+| `train/ahead.go`, `lifecycle/ahead.go`, `branch/cargo.go` | [checking ahead](#checking-ahead) |
 
 A `Turn` rides in `Check`, which a leader of 0.5 answers at once, so every turn comes at once there. A worker of 0.5 sends none, and races as it did.
 Each `Turn` has all that the leader needs, and a running check sends one at least every 2 s. So a new leader has the plan back by then. It has lost the history, and may start one check too many.
 
-**The order is the runs' serials.** That survives a failover, starves nobody, and puts a run that has already lost near the front, where what it holds is soon released.
-A waiter follows the nearest run that it meets, so a landing wakes one run and not all.
+**The line's order is the runs' serials.** That survives a failover, starves nobody, and puts a run that has already lost near the front, where what it holds is soon released.
+A run that has started keeps its place, so an older one that comes later spoils no check. A waiter follows the nearest run that it meets, so a landing wakes one run and not all.
 
 ### Who meets whom
 
@@ -31,7 +32,7 @@ Changes are known, but for a check's own. Reads are known only as the check make
 | a run is taken to meet | because |
 | --- | --- |
 | what its agent and its running check have really read | the worker reports that after 200 ms, and then less often |
-| what the narrowest pass that read its own changes read | a check of the affected packages reads a run's package and its neighbours. A wider pass belongs to a package that imports it |
+| what the pass of its area read, or else the narrowest pass that read its own changes | a check of the affected packages reads a run's package and its neighbours. A wider pass belongs to a package that imports it |
 | every run, if all passes read its changes, one of them for another area | under a check of the whole tree, a change to a file that no check reads is still spoiled by the others |
 | every run, if the last two passes rewrote one file | such as a log or a lockfile |
 | the first of its command, or of its area, until that has read nothing new for a second | nothing is known yet. This is the only wait with no evidence behind it |
@@ -48,7 +49,7 @@ A seeded model (`TestBurstsWasteFewChecksAndAlwaysEnd`) plays 200 runs over 40 p
 | a family of four packages | 228 to 334 | 213 to 222 |
 | its package and one that it imports | 265 to 309 | 229 to 239 |
 
-The excess is checks that were stopped at their first report. The first design also let one running check stand for the history. When that check hung and lapsed, all its followers began at once: 332 checks for 147 landings.
+The excess is checks that were stopped at their first report. Preferring the pass of the run's own area then took the last row from 240 to 248 down to 214 to 225, on three other draws. The first design also let one running check stand for the history. When that check hung and lapsed, all its followers began at once: 332 checks for 147 landings.
 So a check that has settled now leaves a partial pass, and that seed takes 178.
 
 ### Never stuck
@@ -77,4 +78,74 @@ These were reasoned about, and not built.
 
 - A run is compared with the nearest 256 waiters and 256 turns, by up to 128 of its keys. Past that, it may race.
 - Checks that meet only through a search's result are not seen to, and race.
-- Turns land one run for each check's length among runs that all meet. That equals a serial merge queue. Beating it takes checking ahead.
+
+## Checking ahead
+
+Turns land one run for each check's length among runs that all meet, as a serial merge queue does. So a run that has started, and lacks the turn, checks at once on top of those ahead.
+
+1. Before any check, a run sends the leader its *cargo*: the files that it would land, up to 256 KiB. Only started runs do, so the window bounds the memory. The leader passes cargoes to those behind.
+2. The worker makes a check's branch as usual, writes the cargoes on it, and runs the set-up and the check under an observation (package `seen`). That branch never commits, and holds nothing. The worker keeps the record, the writes and the verdict, and gives up its slot.
+3. At its turn it makes the real check's branch, with no sandbox, and asks whether the record holds there. That records the reads. If it holds, and the settings are the same, the verdict stands and the writes are made again. If not, the check runs for real.
+
+**The invariant:** a verdict counts only on a branch that commits and is shown to have all that the check saw. So a cargo may be lost, stale or wrong, and the ledger is unchanged.
+A time limit, a lack of memory or any refusal that a check meets ahead is no verdict, since it may be another change's doing.
+With the comparison taken out, 7 of 10 seeds of the train's story and `check-ahead-counts-only-if-it-holds` fail.
+
+| when | the leader |
+| --- | --- |
+| a check fails ahead | keeps its run's place, since the fault may be further ahead, but puts no check on top of it |
+| a run that others are on top of fails, lapses or leaves | has their checks stopped and made again without it, and halves the window, down to 2 |
+| a run lands on a check that it made ahead | widens the window by one, from 4 up to 32 |
+| a result is of no use though all went to plan | narrows it to 2. After two in a row it closes for 16 landings, and then for twice as many, up to 256 |
+| the last real check could not have been recorded, or rewrote the same file as the one before | keeps to plain turns. So nothing runs ahead until a first check has passed |
+
+Going ahead on the first check of an unknown area wasted up to 261 checks for 200 landings in the model, so those runs wait for that check's report: 208 to 240.
+
+### What it adds
+
+In the model, with cores for all and a check of the whole tree that takes 2 s on average (three seeds):
+
+| | turns: seconds (checks) | ahead |
+| --- | ---: | ---: |
+| 200 good changes | 383 to 401 (200) | 25 to 28 (200) |
+| a fifth of them bad | 381 to 395 (200) | 147 to 173 (345 to 351) |
+
+MEASURED
+
+### Options that were not taken
+
+| option | why not |
+| --- | --- |
+| cargoes in the branch's snapshot, under made-up versions | it would let git show only the run's own change. But the worker's caches are keyed by version, so a mistake there is a wrong answer for another run |
+| have the ledger accept a check "as of these commits" | a new rule of validation, where comparing by value needs none, and also accepts a result whose failed predecessor it never read |
+| run a check again after it fails ahead | simpler, but each bad change would take a whole check's length at the head of the train |
+| fetch cargoes from the other worker | no bound on their size, but workers reach each other only for moves |
+
+## What remains
+
+**Checks that use git are not made ahead.** That includes most checks of the affected packages, and `go build` of a main package without `-buildvcs=false`. They get plain turns, and run side by side where they do not meet.
+On the branch that is ahead, `HEAD` has the cargoes too, so `git diff origin/main` would name too much. To lift this:
+
+1. Give `Checkout` the set of paths that came as cargo. Have `gitrepo` (`addPending`, `loadPending`) put them in a commit between the trunk and `HEAD`, and point `origin/main` there.
+2. Add git's answers to the record by value: the run's own list of files, with both sides of each. Any other use of the history keeps the record partial.
+
+Smaller gaps:
+
+- A cargo has a merged file as its own run left it, and the edits are not merged again. A check that reads a file which two of the runs edit therefore misses, until the window closes. Send the `pb.Edit`, and merge it as `catchUp` does.
+- A run with several checks is not made ahead, and nor is one that has lost a check's reads.
+- All of a check's writes are made again at its turn, scratch included, which is serial. For `node_modules`, only what `Seal` would commit is needed.
+- A search that the runtime declines, such as `find -printf`, makes the record partial, though the real tool then answers through the mount.
+- After a failover the order of the started runs is lost, and their results may miss.
+- Admission alone decides whether there are cores for a check that is made ahead. On cores that one check fills, going ahead gains nothing, and costs CPU when changes fail.
+
+### Batches: the design, not built
+
+`--check-batch N` is the same train, in which only some started runs check.
+
+1. **Plan.** A started run that lacks the turn is told to *ride*, and not to check, if another run that meets it is already in the line and fewer than N - 1 riders are directly ahead. It sends its cargo and waits.
+   The next run checks ahead as it does today, on top of the riders' cargoes. So a lone run waits for nobody, and the window counts checks and not runs. The head of the train rides too, if others wait.
+2. **Halving.** When a batch's check fails, and its basis ahead of the batch has landed, the leader tells the rider in the middle to check, and spoils those behind it. A run fails only on a check of its own change alone, as today. N then shrinks and grows as the window does.
+3. **Landing** is the only part that needs the ledger. Each rider submits its own commit with a mark that names the batch, and a digest of its cargo. The leader holds those calls. The last run replays its record on the head plus the cargoes, and submits the check's reads with the riders' digests.
+   In one step, the leader validates every agent's reads in order, and the check's reads against the head before the batch. It compares the digests with the mutations, and logs consecutive versions in one Raft entry, each receipt naming the last as the one that was checked. Any failure lands none.
+4. That step needs a trial validation that changes no state, so riders whose agents read each other's changes, or that edit one merged file, must end a batch. So must a check with writes that land, a holder of reservations, and a parked commit.
+   `verify` must learn that a batch's check reads are as of the version before it. Every sequencer and worker must be past 0.5 before the flag is accepted, since 0.5 would land a rider unchecked.
