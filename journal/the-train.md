@@ -110,7 +110,17 @@ In the model, with cores for all and a check of the whole tree that takes 2 s on
 | 200 good changes | 383 to 401 (200) | 25 to 28 (200) |
 | a fifth of them bad | 381 to 395 (200) | 147 to 173 (345 to 351) |
 
-MEASURED
+On real processes, `checkedruns` landed 40 changes to a generated tree of 1,000 files, on two workers. The check read every file and slept for 2 s, so it stands for one that has cores to spare.
+All trials shared three cores of an overloaded machine, up to four at a time. Each figure is one trial, and none broke a rule or had an abort.
+
+| landed a minute | git's queue | turns | ahead |
+| --- | ---: | ---: | ---: |
+| all good | 28 | 21 | 182; 174 |
+| a fifth bad | 23 | 18 | 31; 32 |
+
+With 200 good changes it landed 192 a minute. A lone run took 2.4 to 2.8 s, against 2.1 s for git. Turns alone are slower than git's queue, since each check also makes a branch and a sandbox, and reads through the mount.
+
+Narrowing the window only once for each bad change, and not for each check that it fails, took 135 to 148 s in the model with a fifth bad. That cost 411 to 469 checks, so it was dropped.
 
 ### Options that were not taken
 
