@@ -24,6 +24,8 @@ A version's `.info` goes with its archive, since a build would otherwise ask the
 Pip names its files by a hash of the URL, and only its command line says whether there is a checksum. So its cache is the run's own unless asked.
 
 **What got colder.** Pip fetches every file in every run: 1 of 1 against the mock registry, where it fetched 0. Go still fetches 0 of 1, but each run unpacks what it builds with.
+Listing the dependencies of golang/tools, with 28 MB of modules, took 2.2 to 2.7 CPU seconds in four runs, against 2.2 to 2.4 with 0.5. That is one series on a busy machine.
+`go list` does not wait for the cache program, so it took three runs to share all six modules. A build does wait.
 A run that only downloads, or has Go before 1.24, starts no cache program and so shares nothing. Toolchains, and `go run` of a version, are in no `go.sum`.
 
 **Tests.** `faults/sandbox/unchecked-download-crosses-runs.sh` and `downloads-stay-warm.sh`.
