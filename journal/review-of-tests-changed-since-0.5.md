@@ -80,6 +80,7 @@ Each verdict is that of a model that wrote none of the change.
 | three tests of `admission` | new calls and fields | as strict: no bound changed |
 | the checker's order of versions | it excuses a version that `log` leaves out | as strict in effect: only the queue's are left out, and any effect in one would still differ from the final state |
 | the judge's `Started` | no earlier than the run's acceptance | right by its definition. Demand still counts from the run's arrival |
+| `noisy-tenant` | it gives the judge measured capacities | it could be more lenient. Typed commits gave 3,400 to 4,500 a second on three busy cores, and `commit-path` 666. So CPU is nearly always the fuller, and the first allowance can apply where commits are what lacks. One trial each of `commits` and `cpu`, with 201 saturated windows, had none short by the measured rate, by 666 or by the old guess |
 | `overload-never-ends` | 20 s that bound a worker's backlog, for three minutes that judged the rate | it would have passed with no metric at all, and no longer does. It is weaker in that no test judges the rate after an overload: only `bench overload` gives that |
 
 ## Downloads, and cases that need other tools or kernels
