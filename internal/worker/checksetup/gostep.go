@@ -30,6 +30,10 @@ var (
 const guard = `cold() { echo "branchyard: a variable leads into the workspace, so the set-up step builds nothing" >&2; exit; }; ` +
 	`case :$PATH in *:[!/]*|*:) cold; esac; case $(unset PWD OLDPWD; export -p) in */workspace*|*-toolexec*|*-overlay*) cold; esac; `
 
+// vetImportsOnly has go test vet what the project imports, and none of its own packages, which fail to compile at once.
+// Vet also reads the files that a build leaves out, and its keys do not cover those. So each check vets the project itself.
+const vetImportsOnly = ` -gcflags=-no-such-flag -gcflags=./...=-no-such-flag >/dev/null 2>&1`
+
 // compileOnly returns a command that compiles what a step does, if it does nothing else. That runs no test binary.
 func compileOnly(argv []string) (command []string, ok bool) {
 	if len(argv) != 3 || argv[0] != "sh" || argv[1] != "-c" {
@@ -53,7 +57,11 @@ func compileOnly(argv []string) (command []string, ok bool) {
 			}
 			words, compiles = slices.Insert(words, at+2, added...), true
 		}
-		script += "; " + strings.Join(words, " ") + " || failed=1"
+		command := strings.Join(words, " ")
+		if words[at+1] == "test" {
+			command += vetImportsOnly + "; " + command + " -vet=off"
+		}
+		script += "; " + command + " || failed=1"
 	}
 	return []string{"sh", "-c", script + "; exit $failed"}, compiles
 }
