@@ -513,6 +513,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A Go package outlived its image](go-package-outlives-its-image.md) | checks | fixed |
 | [A caller's check poisoned the required one](own-check-poisons-the-required-check.md) | checks | fixed |
 | [A check linked the object of a deleted source](check-links-object-of-deleted-source.md) | checks | fixed |
+| [A warm check passed a file that vet refuses](setup-hides-a-file-from-vet.md) | checks | fixed |
+| [A kept set-up loses hard links and directories' modes](kept-setup-splits-a-hard-link.md) | checks | open |
+| [A hung check that tries new names keeps its turn](hung-check-keeps-its-turn.md) | checks | open |
 | [A check repeated a clean report of vet's](check-repeats-cached-vet.md) | checks | fixed |
 | [A check with its own GOCACHE repeated a test's result](check-repeats-test-from-chosen-gocache.md) | checks | fixed |
 | [A check's writes missed their rule's check](check-rewrites-file-past-its-rule-check.md) | checks | fixed |
