@@ -46,3 +46,39 @@ Spare sandboxes still go by `level.go`. **The aim of fewer rules and constants i
 - Also holding back a tenant that is ahead once the cores are merely filled gained nothing.
 
 **The model's load is now drawn apart from the system.** The test of a wide commit had passed by the luck of its stream: on the same runs, 0.5 gives 64% and this 62%. That seed is now an expected failure.
+
+## On real processes
+
+Six cores of a busy machine, whose speed moved by a third between trials, so only a row compares. Both sides have the same `bench`, which moves a backlog to the queue. Each cell is one trial, on a fresh seed:
+windows short of those saturated, the worst share, and runs landed with the drain. Every flood was cut off 6 to 16 s after its end.
+
+| load | 0.5 | now |
+| --- | --- | --- |
+| 40 tenants, all over their shares, and a tenfold flood | 405 of 501, 63%, 18,821 | 4 of 501, 74%, 17,712 |
+| the same, before the last changes to the pace | 65, 75%, 21,357 | 42, 74%, 21,842 |
+| the same, earlier still, and with other work on the cores of the second | 15, 77%, 22,987 | 47, 69%, 20,475 |
+| the median time beyond a run's own, in the first two | 2.2 s, 2.0 s | 0.33 s, 0.30 s |
+| the flood, with the others within their shares | not run | 0 of 434, 90% |
+| that, with one of three workers killed | 118 of 480, 71%, 14,486 | 2 of 501, 79%, 14,485. Both were before the kill |
+| a backlog beside runs that sleep for 12 s | 0 of 401, 87%, 7,421 | 191 of 401, 47%, 6,845 |
+| the same histories, judged with 6 cores and 3,000 commits a second | 0, 86% | 0, 91% |
+| five unlike backlogs at once | 370 of 401, 4%, 5,414 | 324 of 401, 25%, 6,882 |
+| `noisy-tenant --variant sandboxes --rate 300`, with capacities | 0 of 201, 94% | 0 of 201, 96% |
+| `commit-path`, eight tenants, commits a second | 2,906; 2,856 | 3,471; 3,192. Other code had changed too |
+
+Three of these rows landed 6 to 11% fewer runs than 0.5, where the aim is 5%. The machine's noise is as large, so that needs repeating on quiet cores.
+Behind the slow cluster of the problem, 40 tenants now land all 32 runs a second and a commit waits 2.5 s. One tenant lands over 95%.
+
+`noisy-tenant` now measures its capacities. The same histories, at `--rate 380`:
+
+| variant | with the trial's best window | with 6 cores and the 6,500 to 6,900 commits that were measured |
+| --- | --- | --- |
+| `failures` | 33 of 201, 42% | 0, 96% |
+| `sandboxes` | 41 of 201, 20% | 24, 44%: the flood's first windows, in which it had 94% of its CPU |
+
+## What is left
+
+- **Several unlike backlogs.** A tenant that computes late, or lands few commits, gets 75 to 94% of its CPU and is then owed commits too. A tenant's first sleepers are not booked, since nothing has ended to say what they compute.
+- **Small shares in a crowd** still scatter under 80% now and then, mostly in the first seconds or after a lull. More credit would cover a lull, but 0.8 s fails the test of a tenant that wakes everywhere.
+- **A lost worker** needed no rule of its own in its one trial. What bounds sandboxes then was not traced, and a lost zone was not tried.
+- **Any trace that is judged without capacities** can fail by the guess, as the sleepers' row did. Only `noisy-tenant` measures them.

@@ -39,3 +39,23 @@ It now uses the client's defaults. Two things followed for the checker.
 
 - The queue's commits take versions that no receipt has. `bench` asks the log about each such version, and accepts only those that the log leaves out.
 - `waited_us` has no time from before a run reached its worker. The judge would spread a moved run's CPU over its whole wait, so a run now starts no earlier than its acceptance.
+
+## Results
+
+`bench overload` on six cores of a busy machine, one trial each. The overload lasted 24 to 45 s, not a minute. The capacity was taken from other trials, and moved by a third with the machine.
+
+| | landed a second meanwhile | median added wait of new runs: before, and from 5 s after |
+| --- | --- | --- |
+| 5 times 230, with this design alone | 337 | 39 ms; 1.8 to 2.6 s |
+| 5 times 360, with [one queue for the worker](one-account.md) | 328 | 59 ms; 490 to 780 ms |
+| 2 times 360, with stored runs kept to a third of that queue | 354 | 52 ms; 205 to 250 ms |
+| 5 times 360, the same, while a run cost 38% more CPU and 0.5 landed 282 under a mild overload | 255 | 165 ms; 330 to 660 ms |
+| inline agents, 3,400 a second and then 850, where about 1,150 land | 1,085 | 48 ms; 0.9 to 6.9 s |
+| the same on 0.5 | 974 | 51 ms; most never landed |
+
+The first tester's case, on two cores that the load shares, passes: of a capacity of 1,312, it landed 923 to 1,267 a second in the overload. That was measured before the worker had one queue.
+
+**The rate is about met. The wait is missed:** new runs start at once after 5 s, but the cluster stays full while the backlog drains. About 100 ms is the queue for the cores. The leader also holds 30% of their commits to [level shares](levelling.md).
+Two things to try next: hold only stored runs' commits while a tenant has those, and keep inline runs from the queue to a part of the queue for the cluster.
+
+A kill of one id does not find a stream's run in the second for which it waits to be stored. `kill --tenant` does.
