@@ -11,11 +11,11 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// CargoOf returns the files that a sealed branch would land, as it has them. It returns nil if they take more than so many bytes.
+// CargoOf returns the files that a sealed branch would land, as it has them and oldest first. It returns nil if they take more than so many bytes.
 func CargoOf(b *Branch, room int64) (*pb.Cargo, error) {
 	cargo, files := &pb.Cargo{}, []*file(nil)
 	b.mu.Lock()
-	for _, m := range b.sealed.Mutations {
+	for _, m := range slices.SortedStableFunc(slices.Values(b.sealed.Mutations), byTime) {
 		carried := &pb.Cargo_File{Path: []byte(m.Key)}
 		var f *file
 		if m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_EDIT_FILE {
@@ -66,7 +66,19 @@ func PutUnder(b *Branch, own *Effects, cargoes []*pb.Cargo) error {
 			}
 		}
 	}
-	return nil
+	return b.do(nil, "order the files in", ".", func() error {
+		// The run lands last, so its new content is the newest. A record has no times, and would not show that make was misled.
+		for _, m := range slices.SortedStableFunc(slices.Values(own.Mutations), byTime) {
+			if m.Op != pb.Mutation_PUT_FILE && m.Op != pb.Mutation_EDIT_FILE {
+				continue
+			}
+			if e := b.paths[m.Key]; e != nil && e.file != nil && e.file.ownTime {
+				b.stamp(e.file)
+				b.stampDir(b.entryAt(keys.Parent(e.path)))
+			}
+		}
+		return nil
+	})
 }
 
 func putCarried(files FS, path string, carried *pb.Cargo_File) (err error) {
