@@ -120,6 +120,8 @@ All trials shared three cores of an overloaded machine, up to four at a time. Ea
 
 With 200 good changes it landed 192 a minute. A lone run took 2.4 to 2.8 s, against 2.1 s for git. Turns alone are slower than git's queue, since each check also makes a branch and a sandbox, and reads through the mount.
 
+A real `go test` with a set-up step is made ahead too: of five rivals in `golang.org/x/mod`, four were, and each was checked once. Its speed was not measured on idle cores.
+
 Narrowing the window only once for each bad change, and not for each check that it fails, took 135 to 148 s in the model with a fifth bad. That cost 411 to 469 checks, so it was dropped.
 
 ### Options that were not taken
