@@ -1,8 +1,6 @@
 #!/bin/bash
 # A set-up step makes a hard link in the workspace, or with `mode` a private directory. A check that skips the step must find the same.
-# It finds two separate files, or a directory of mode 755.
 # Breaks: docs/checks.md#set-up.
-# Cause: a branch.Write has only a path, a file's mode and a size (read).
 # Other cases: mode
 . "$(dirname "$0")/../lib.sh"
 up

@@ -515,7 +515,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A check linked the object of a deleted source](check-links-object-of-deleted-source.md) | checks | fixed |
 | [A warm check passed a file that vet refuses](setup-hides-a-file-from-vet.md) | checks | fixed |
 | [A check that was made ahead saw files' times in another order](check-ahead-reorders-times.md) | checks | fixed |
-| [A kept set-up loses hard links and directories' modes](kept-setup-splits-a-hard-link.md) | checks | open |
+| [A kept set-up loses hard links and directories' modes](kept-setup-splits-a-hard-link.md) | checks | fixed |
 | [A hung check that tries new names keeps its turn](hung-check-keeps-its-turn.md) | checks | open |
 | [A check repeated a clean report of vet's](check-repeats-cached-vet.md) | checks | fixed |
 | [A check with its own GOCACHE repeated a test's result](check-repeats-test-from-chosen-gocache.md) | checks | fixed |

@@ -26,6 +26,8 @@ type Observation struct {
 	Searches []Searched
 	// Writes include scratch. They are in an order in which they can be made again.
 	Writes []Write
+	// Traits are the hard links and the modes of directories that the programs left, or nil.
+	Traits *pb.MountTraits
 	// Partial is set if the programs learned or changed something else, such as a counter or the history.
 	Partial bool
 }
@@ -146,6 +148,7 @@ func (o *observer) isWritten(e *entry) bool {
 // Observed ends the Observation.
 func (c *Checkout) Observed() (*Observation, error) {
 	b := c.branch
+	traits := b.keptTraits()
 	return call(b, nil, "list the reads in", ".", func() (*Observation, error) {
 		o := b.sights.observer
 		b.sights.observer, o.outer = o.outer, nil
@@ -187,8 +190,16 @@ func (c *Checkout) Observed() (*Observation, error) {
 			o.Writes = append(o.Writes, Write{e.path, mode, e.file.size()})
 		}
 		observed := o.Observation // a copy, so that it does not keep the branch
+		observed.Traits = traits
 		return &observed, nil
 	})
+}
+
+// LeaveTraits gives those of an Observation to the checkout's next mount, once its Writes have been made again.
+func (c *Checkout) LeaveTraits(traits *pb.MountTraits) {
+	if traits != nil {
+		c.branch.left.Store(&leftTraits{traits, map[string]bool{}})
+	}
 }
 
 // typeBefore returns the type of what the check found at a path that has been looked up, or zero.

@@ -108,6 +108,7 @@ func (r *Record) Redo(checkout *branch.Checkout, saved io.Reader) error {
 			return err
 		}
 	}
+	checkout.LeaveTraits(r.observed.Traits)
 	return nil
 }
 
