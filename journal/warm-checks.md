@@ -52,6 +52,7 @@ CPU seconds for a run that adds a function and lands, in the sandboxes and the w
 | zustand's sources: `tsc` after `npm ci` of 11 local archives, four changes | 7.3 | 4.5 to 5.2 | 4.4 to 4.9 | 0.9 to 1.1 |
 
 The row for Go is from before [each check vetted the project itself](bugs/setup-hides-a-file-from-vet.md), which adds to it.
+Once each check vetted the project's own packages, three more pairs gave 2.0 to 2.7: 18.7 to 19.4 against 7.3 to 9.3.
 Go on the disk also repeats the results of tests that did not change, which a check never does. Python was not measured.
 
 Not built: sending checks to workers that are warm, and a faster `go test` for agents. The worker's own work of comparing and copying is not charged to the run.
