@@ -91,3 +91,14 @@ Each verdict is that of a model that wrote none of the change.
 | `TestOnlyKnownCachesAreShared` | fewer variables may lead to the cache | stricter |
 | Bazel's output and Poetry's environment | `state-named-by-path-is-shared` | it tries both tools' places, but runs neither tool |
 | a tenant's limit on processes, and a missing cipher | `TestACommandHearsOfItsTenantsLimitOnProcesses`, `TestADiskThatCannotHoldAVolumeIsFoundAtTheStart` | they cover the causes, on whichever kernel runs them |
+
+## Checks that run ahead
+
+All of these tests are new since 0.5.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `hung-check-drops-out`, `rivals-are-checked-once` | their checks ask git, so none runs ahead | as strict for taking turns. Checks that do run ahead have the case `ahead` and two new scripts, which allow an extra check but no abort |
+| `TestBurstsWasteFewChecksAndAlwaysEnd` | a new play, with and without checking ahead | the same bounds, and tighter ones ahead. They are judged on three seeds in each mode, where there were five |
+| the simulation's train | three checks in four ask no history | those cannot judge the list of changed files, and the rest still do. A bad change now fails any check that sees it |
+| `TestHeldFilesThroughMoves`, `TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded` | more assertions | stricter |
