@@ -36,10 +36,12 @@ type run struct {
 	fork     uint64             // no later than anything that the attempt was served
 	owner    *reservation.Owner // nil until it holds or waits
 	state    runState
-	named    bool          // by a record since its acceptance, perhaps. Otherwise a snapshot need read no further
-	orphaned bool          // see restart.go
-	since    time.Duration // see ageOf. Only a leader sets it, or wait
-	wait     *wait
+	named    bool // by a record since its acceptance, perhaps. Otherwise a snapshot need read no further
+	orphaned bool // see restart.go
+	// dismissedMs is by the clock of the term, which may wrap. Only a leader sets it, but it fills a gap here.
+	dismissedMs uint32
+	since       time.Duration // see ageOf. Only a leader sets it, or wait
+	wait        *wait
 
 	endedKey  uint64 // its id in State.ended
 	idHash    uint64
@@ -55,7 +57,6 @@ type run struct {
 	// Only a leader sets the rest.
 	level     reservation.Level // the least at which its next attempt reserves
 	kind      reservation.Kind  // as of its last abort
-	length    time.Duration     // of its first attempt, if that lost
 	unstarted bool              // it was accepted only to be ended
 	tolerated bool              // its tenant has counted it as held up by a flood
 	explicit  bool              // it asked for its reservation, and another tenant has waited for that
@@ -63,10 +64,10 @@ type run struct {
 	finished  bool              // an attempt has run to its end
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
 	lostToOthers, losing bool
-	dismissible          bool   // its worker listens: see dismiss.go
-	submitted            uint32 // the last attempt whose commit could have been held
-	dismissedMs          uint32 // by the clock of the term, which may wrap
-	turnHeard            uint64 // the move and number of its newest Turn
+	dismissible          bool          // its worker listens: see dismiss.go
+	submitted            uint32        // the last attempt whose commit could have been held
+	length               time.Duration // of its first attempt, if that lost
+	turnHeard            uint64        // the move and number of its newest Turn
 	watchers             []*call
 	imported             map[keys.Key]bool
 	publication          *publication

@@ -1,12 +1,13 @@
 package access
 
-import "strings"
+import (
+	"strings"
 
-// PartialPrefix begins the name of a file in the root in which `branch write` gathers its content. Any tenant may have one, and none lands.
-const PartialPrefix = ".branchyard-partial-"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
 
-// IsPartial reports whether a path is such a file's.
+// IsPartial reports whether a path is that of a file which `branch write` has yet to finish.
 func IsPartial(path string) bool {
-	rest, found := strings.CutPrefix(path, PartialPrefix)
+	rest, found := strings.CutPrefix(path, limits.PartialPrefix)
 	return found && !strings.Contains(rest, "/")
 }

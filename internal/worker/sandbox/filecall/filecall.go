@@ -7,17 +7,16 @@ package filecall
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -112,7 +111,7 @@ func writeFile(root *os.Root, name string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	partial := access.PartialPrefix + rand.Text()
+	partial := fmt.Sprintf("%s%016x", limits.PartialPrefix, rand.Uint64())
 	err = gather(root, partial, io.NewSectionReader(spool, 0, limits.FileSize), former)
 	if dir, _ := path.Split(name); err == nil && former == nil && dir != "" {
 		err = root.MkdirAll(dir, 0o777)
