@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Checks run on top of a change that then drops out. One run's passes only because of that change, and must not land. Another's fails only
 # because of it, and must. Neither agent runs again.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"
 up

@@ -2,6 +2,7 @@
 # A check that is made ahead must see files in the order of time in which they land, or make takes a stale output for a fresh one.
 # The first run writes two files, and the second then edits their source. Its check must find that source the newest of the three.
 # Breaks: docs/checks.md#the-train.
+# Lane: quiet
 # Takes: 15 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A check reads only the package that its run changed. While one goes on, a rival for its package waits, with no sandbox, and `runs`
 # says for whom. A run in another package does not wait. A kill lets the rival go on.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 2

@@ -2,6 +2,7 @@
 # A check hangs. Those behind it land all the same, long before its time limit. They wait for longer than their own, which uses none of it.
 # With "ahead", the check asks git nothing, so they first check on top of the hung change. That costs each one more check.
 # Other cases: ahead
+# Lane: quiet
 # Takes: 15 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"

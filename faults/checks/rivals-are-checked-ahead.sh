@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Rivals are checked side by side, on two workers, each on top of those ahead of it. Each lands on a check that saw exactly what lands,
 # with that check's own writes. Changes add, edit, link and remove files, and make them executable.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 2

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Each check reads what the other runs change. They take turns, so each is checked once and none is aborted, and a bad change among
 # them costs nothing more. The check asks git, so none is made ahead. In 0.5, four rivals took ten checks. The second round adds files in new folders, on a tenant that is known.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 2

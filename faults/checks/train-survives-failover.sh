@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # The leader is killed while runs wait for their turns, and then the worker of some. Every run lands once, on a check that saw all before it.
+# Lane: quiet
 # Takes: 30 s
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"

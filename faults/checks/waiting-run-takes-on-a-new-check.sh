@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # The required check is replaced while a run waits for its turn. The run is held to the new one, and is not refused for that.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/train.sh"
 up
