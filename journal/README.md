@@ -14,6 +14,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [overload](overload.md) | Where does a backlog wait, so that overload ends when its cause does? |
 | [an-overloaded-worker](an-overloaded-worker.md) | What keeps a backlog from filling workers and the leader? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |
+| [checked-runs-measured](checked-runs-measured.md) | How fast do checked runs land, beside a merge queue of plain git? |
 | [quick-ci](quick-ci.md) | How do all the tests fit in 20 minutes? |
 | [baseline](baseline.md) | How fast was the first version that was right? |
 | [figures-of-eb55a06](figures-of-eb55a06.md) | What did the first release measure? |
