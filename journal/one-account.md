@@ -82,3 +82,16 @@ Behind the slow cluster of the problem, 40 tenants now land all 32 runs a second
 - **Small shares in a crowd** still scatter under 80% now and then, mostly in the first seconds or after a lull. More credit would cover a lull, but 0.8 s fails the test of a tenant that wakes everywhere.
 - **A lost worker** needed no rule of its own in its one trial. What bounds sandboxes then was not traced, and a lost zone was not tried.
 - **Any trace that is judged without capacities** can fail by the guess, as the sleepers' row did. Only `noisy-tenant` measures them.
+
+## On 32 cores
+
+dfa0db84 alternated with 0.5 on a separate machine whose host was busy. It had four workers, under `bench tidewater --scale 0.125 --agents mount --duration 45s --drain 5s` with a new seed each time, which was over its capacity.
+
+| | 0.5 | with the account |
+| --- | --- | --- |
+| commits a second | 390, 460, 397 | 363, 406, 369 |
+| violations of fairness, the only kind | 21, 12, 30 | 11, 9, 12 |
+| added wait p50, s | 7.4, 3.7, 9.3 | 3.5, 2.3, 3.0 |
+| CPU ms for a commit: gateways; sequencers; all | 0.7 to 0.8; 1.9 to 2.1; 35 to 44 | 1.4 to 1.6; 2.7 to 3.0; 36 to 41 |
+
+The median rate is 7% lower, where 5% is allowed. The two programs' `bench` differ, since the new one moves a backlog to the durable queue.
