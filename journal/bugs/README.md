@@ -679,6 +679,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A worker was killed after its memory was lowered](lowered-limit-kills-the-worker.md) | memory | fixed |
 | [One run from each tenant overfilled a worker](one-run-each-overfills-a-worker.md) | memory | fixed |
 | [Runs' output got their neighbours killed](verbose-runs-kill-their-neighbours.md) | memory | fixed, except on a busy machine |
+| [A run's sampler read the count of its sandbox's next command](sampler-reads-a-reused-sandbox.md) | workers | fixed |
 | [The log grows behind a stuck replica](log-grows-behind-a-stuck-replica.md) | core | fixed |
 | [One tenant's reads kill every gateway](reads-kill-every-gateway.md) | memory | fixed |
 | [A copy fills a disk for good](copy-fills-a-disk-for-good.md) | stores | fixed |

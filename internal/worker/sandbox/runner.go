@@ -154,7 +154,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 		command.Pausing.SetPauser(s)
 	}
 	if command.Metered != nil {
-		command.Metered(s.cpuSoFar)
+		command.Metered(s.meter())
 	}
 	room := s.keepInRoom(ctx, command, cancel)
 	if command.ScratchChecked != nil {

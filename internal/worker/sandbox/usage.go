@@ -12,8 +12,11 @@ import (
 // clockTick is the unit of times in /proc, which Linux fixes for every architecture that Go supports.
 const clockTick = 10 * time.Millisecond
 
-// groupCPU returns the command's CPU time as its cgroup has counted it, or zero. Only that includes children that nobody waited for.
-func (s *sandbox) groupCPU() time.Duration { return max(s.group.Used()-s.cpuBefore, 0) }
+// meter returns cpuSoFar for the present command. It may still be called when the next one has begun.
+func (s *sandbox) meter() func() time.Duration {
+	before := s.cpuBefore
+	return func() time.Duration { return s.cpuSoFar(before) }
+}
 
 // startCPU begins a command's count. It goes on from the last one's end, unless init has made scratch space since.
 func (s *sandbox) startCPU() {
@@ -24,7 +27,7 @@ func (s *sandbox) startCPU() {
 	}
 }
 
-// finishCPU is groupCPU for a command that has ended.
+// finishCPU returns an ended command's CPU time as its cgroup has counted it, or zero. Only that includes children that nobody waited for.
 func (s *sandbox) finishCPU() time.Duration {
 	s.tenant.Ran()
 	s.cpuAtExit = s.group.Used()
@@ -32,8 +35,8 @@ func (s *sandbox) finishCPU() time.Duration {
 }
 
 // cpuSoFar returns the CPU time of the command. Without cgroups, that is of its live processes and of those that they have waited for.
-func (s *sandbox) cpuSoFar() (used time.Duration) {
-	if used = s.groupCPU(); used > 0 {
+func (s *sandbox) cpuSoFar(before time.Duration) (used time.Duration) {
+	if used = max(s.group.Used()-before, 0); used > 0 {
 		return used
 	}
 	proc := fmt.Sprintf("/proc/%d/root/proc/", s.initPID)
