@@ -12,6 +12,9 @@
 
 Those commands were slow though their nodes were not. The likely cause, from reading, is that Linux shares the cores among sessions. Each node has a session, and all the cases' commands had one between them, with the simulation. So each case now has its own.
 
+The next run took 17 min 39 s, and every case passed. The pass with the race detector in the nodes failed three tests. Two had found [a real race](bugs/sampler-reads-a-reused-sandbox.md).
+The third was `TestChaosFindsNoViolation`, with 13 short shares and no other violation. It judges shares, so in that pass it now runs in the quiet lane, unchanged. That does not mend shares around a fault, which remain a known issue.
+
 **Chosen.** The pass with the race detector in the nodes runs from the start. Beside it run first lint and the Go tests, and then the simulation and the fault cases, one for each core and the longest first.
 Cases that judge time, shares or memory run last, at the old density, with nothing beside them. Cases whose set-up must fit in a fixed time belong there too, and five scripts and the train's were moved once they had shown that. No limit was changed.
 The binary is built once, before the stages, so that the end-to-end tests find it in Go's cache. Old releases are built without the compiler's profile, and only if a chosen case uses them.
