@@ -8,7 +8,90 @@
 // The calls and the files in /workspace are one branch, and see each other's changes. Everything lands
 // together if the program exits 0, and otherwise nothing does.
 //
-// The package imports only the standard library. docs/agents.md describes the protocol for other languages.
+// The package imports only the standard library. docs/agents.md says what each call conflicts with.
+//
+// # The protocol
+//
+// Connect to the Unix stream socket at $BRANCHYARD_SOCKET, send a frame, and read one back. A frame is a list of byte
+// strings: a line with their lengths in decimal, separated by spaces, and then the strings with nothing between them. A
+// request is the call's name and its arguments. A reply is "ok" and the result, or an errno's name and a message. Numbers
+// are decimal text.
+//
+//	request:  4 4\nreadNEWS
+//	reply:    2 5\nokhello
+//
+// Bytes that are not a frame get EINVAL, and the connection is closed. ESTALE means that the attempt is over.
+//
+// To give up a call, close its connection. A message whose reply is never read goes back to its mailbox. If a later one has
+// been received by then, or nobody read the reply that told of a restart, the agent is run again. For messages that happens
+// five times at most, and then the run aborts with the reason "limit".
+//
+//	CALL            ARGUMENTS              RESULT
+//	read            path                   content, or a link's target
+//	read_many       path...                for each: 1 or 0 for found, content
+//	stat            path                   mode, size, time in nanoseconds
+//	list            directory              for each, sorted: name, 1 for a directory or 0
+//	write, edit     path, content
+//	remove          path
+//	rename          from, to
+//	append          path, bytes
+//	append_lines    path, bytes
+//	line            path, number from 0    the line, or nothing
+//	set_line        path, number, text
+//	entry           path, key              the value, or nothing
+//	set_entry       path, key, value
+//	counter_add     key, amount
+//	counter_get     key                    the value
+//	context_get     key                    the value, or nothing
+//	context_put     key, value
+//	context_delete  key
+//	context_list    prefix                 for each, sorted: key, value
+//	send            mailbox, message
+//	receive         mailbox                the oldest message, or nothing
+//	receive_wait    mailbox, milliseconds  the same
+//	messages        mailbox                each message
+//
+// [Query] describes the call "search".
+//
+// # Refreshing and submitting on the socket
+//
+// "refresh" returns nothing if nothing changed. Otherwise it returns a serial number, the text that the command prints, and
+// then for each name: path, version, run, diff, 1 if a change was dropped or 0, and that change's diff. Pass the serial to
+// "acknowledge". Until then the result is repeated, and an agent that exits is run again. A hook uses
+// "acknowledge_on_exit", which counts once its process has exited 0. Before Linux 6.15 it counts however that ends.
+// "last_refresh" is the call behind `refresh --last`.
+//
+// Four calls stand for exiting 0. If the run commits, the sandbox is ended, and nothing that the agent does after the call
+// lands. Other programs' calls on the branch wait for the answer. If a check must run, all but the last end the agent
+// first, and only a repair command repairs.
+//
+//   - "submit" follows "expect_repair". After a conflict it returns, for each stale path: path, version, run and diff.
+//   - "submit_or_restart" returns one field after a conflict, and gives the agent a fresh branch, from the run's snapshot
+//     if it has one.
+//   - "submit_or_refresh" refreshes after a conflict.
+//   - "submit_or_mend" puts five fields before those of a refresh: a failed check's report, name, command, exit code and
+//     output. They are empty after a conflict.
+//
+// # Snapshots on the socket
+//
+// "snapshot" takes a tar archive of the folders outside the workspace, named from /, and then any workspace paths to keep.
+// The archive may be empty. It returns the id. Call "pause_others" before you pack. It pauses every process but the one
+// that connected, through the next call if that is "snapshot", and until it if it is any other, such as "resume_others".
+// "saved_scratch" returns the archive that the run started with, with the times that its files now have.
+//
+// # The history on the socket
+//
+// These are the calls of [History]. Version 9223372036854775807 stands for the branch's own changes.
+//
+//   - "log" takes the newest version, a limit and up to 64 paths. It returns the version to continue from (0 at the end),
+//     and then for each commit: version, time in nanoseconds, run, tenant, message. A page may be empty. "log_authors" adds
+//     each commit's author after its message.
+//   - "trunk" returns the version at which the attempt started, and 1 in a check.
+//   - "in_trunk" takes a path, and returns 1 if that version has a file or directory there.
+//   - "changed" takes a version, and returns the paths of the files that it changed.
+//   - "sides" takes a version and a path. It returns mode, size and content before, and then after. Mode 0 means no file.
+//   - "describe" takes the run's message, and "author" its author as "Name <address>", or nothing.
+//   - "unanswered" takes a command's name. In a check, it makes the check fail.
 package agent
 
 // The environment of every attempt.

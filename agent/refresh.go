@@ -80,19 +80,25 @@ func (c *Client) LastRefresh() ([]Stale, error) {
 func (c *Client) LastDelivery() (Delivery, error) { return c.delivered("last_refresh") }
 
 // delivered makes a call whose result is a serial, a summary, and then six fields for each stale name.
-func (c *Client) delivered(verb string) (delivery Delivery, err error) {
-	const header, width = 2, 6
-	result, err := c.call(header, verb)
-	if len(result) == 0 {
-		return delivery, err
+func (c *Client) delivered(verb string) (Delivery, error) {
+	result, err := c.call(deliveryHeader, verb)
+	return parseDelivery(result), err
+}
+
+const deliveryHeader = 2
+
+func parseDelivery(result [][]byte) (delivery Delivery) {
+	const width = 6
+	if len(result) < deliveryHeader {
+		return delivery
 	}
 	delivery.Serial = uint64(number(result[0]))
-	for f := result[header:]; len(f) >= width; f = f[width:] {
+	for f := result[deliveryHeader:]; len(f) >= width; f = f[width:] {
 		item := parseStale(f)
 		item.Dropped, item.OwnDiff = number(f[4]) == 1, string(f[5])
 		delivery.Stale = append(delivery.Stale, item)
 	}
-	return delivery, nil
+	return delivery
 }
 
 // SummarySize is a size for Summarize that suits a model: about 2,000 tokens.

@@ -26,7 +26,7 @@ const (
 	ReasonCheckFailed  = "check_failed"  // aborted: a check exited non-zero
 	ReasonCannotStart  = "cannot_start"  // aborted: no such program, or no sandbox
 	ReasonAlreadyDone  = "already_done"  // aborted: another run has made this apply or revert, or landed this snapshot
-	ReasonClosed       = "closed"        // aborted: its caller closed the open branch
+	ReasonClosed       = "closed"        // aborted: its caller closed the open branch, or an import let its reservation go
 	ReasonNestedEdit   = "nested_edit"   // aborted: an edit is only in a work tree or a clone inside the workspace
 	ReasonGitUndo      = "git_undo"      // aborted: git took back other runs' commits, unasked
 	ReasonKill         = "kill"          // killed: on request

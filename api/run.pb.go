@@ -135,7 +135,11 @@ type RunSpec struct {
 	// The id of a snapshot to start from. It goes with a command or an open branch.
 	FromSnapshot string `protobuf:"bytes,130,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
 	// If the run's worker is lost, start the command again from the run's last snapshot.
-	Resume        bool `protobuf:"varint,131,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume bool `protobuf:"varint,131,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Give a failed check to repair_command too, and do not end the run. No write is dropped, so it must not do the work again.
+	// It spares the agent a second run, and is off because a command that knows only of conflicts would have the work twice.
+	// See journal/mending-a-failed-check.md.
+	Mend          bool `protobuf:"varint,132,opt,name=mend,proto3" json:"mend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +345,13 @@ func (x *RunSpec) GetFromSnapshot() string {
 func (x *RunSpec) GetResume() bool {
 	if x != nil {
 		return x.Resume
+	}
+	return false
+}
+
+func (x *RunSpec) GetMend() bool {
+	if x != nil {
+		return x.Mend
 	}
 	return false
 }
@@ -629,7 +640,18 @@ type Receipt struct {
 	// Of a run that did not commit: whether it was asked for as a dry run. Release 0.5 and earlier did not record it.
 	DryRun *bool `protobuf:"varint,240,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
 	// A secret in its output was replaced by "***", so that is not all as the program wrote it.
-	OutputMasked  bool `protobuf:"varint,241,opt,name=output_masked,json=outputMasked,proto3" json:"output_masked,omitempty"`
+	OutputMasked bool `protobuf:"varint,241,opt,name=output_masked,json=outputMasked,proto3" json:"output_masked,omitempty"`
+	// The part of waited_us that came before it was accepted.
+	WaitedBeforeUs uint64 `protobuf:"varint,320,opt,name=waited_before_us,json=waitedBeforeUs,proto3" json:"waited_before_us,omitempty"`
+	// Set if any check was made.
+	Checks *CheckUse `protobuf:"bytes,321,opt,name=checks,proto3" json:"checks,omitempty"`
+	// Set if it shared its required check with other runs: the version that passed, which is the last of theirs.
+	CheckedVersion uint64 `protobuf:"varint,330,opt,name=checked_version,json=checkedVersion,proto3" json:"checked_version,omitempty"`
+	// The first of those runs, whose log has the check's output.
+	CheckedBy string `protobuf:"bytes,331,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
+	// The run is older than the history that `retain` keeps. Only its id, tenant, outcome, reason, exit code, fork, version,
+	// attempts, conflict aborts and kind are left.
+	Abridged      bool `protobuf:"varint,200,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +966,128 @@ func (x *Receipt) GetOutputMasked() bool {
 	return false
 }
 
+func (x *Receipt) GetWaitedBeforeUs() uint64 {
+	if x != nil {
+		return x.WaitedBeforeUs
+	}
+	return 0
+}
+
+func (x *Receipt) GetChecks() *CheckUse {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+func (x *Receipt) GetCheckedVersion() uint64 {
+	if x != nil {
+		return x.CheckedVersion
+	}
+	return 0
+}
+
+func (x *Receipt) GetCheckedBy() string {
+	if x != nil {
+		return x.CheckedBy
+	}
+	return ""
+}
+
+func (x *Receipt) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
+}
+
+// CheckUse is what all of a run's checks took. The times leave out waits, and the CPU times are parts of cpu_us.
+type CheckUse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SetupUs    uint64                 `protobuf:"varint,1,opt,name=setup_us,json=setupUs,proto3" json:"setup_us,omitempty"`
+	SetupCpuUs uint64                 `protobuf:"varint,2,opt,name=setup_cpu_us,json=setupCpuUs,proto3" json:"setup_cpu_us,omitempty"`
+	CheckUs    uint64                 `protobuf:"varint,3,opt,name=check_us,json=checkUs,proto3" json:"check_us,omitempty"`
+	CheckCpuUs uint64                 `protobuf:"varint,4,opt,name=check_cpu_us,json=checkCpuUs,proto3" json:"check_cpu_us,omitempty"`
+	// How many failures the agent or the repair command was given to mend.
+	HandedBack uint32 `protobuf:"varint,5,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
+	// How many it began. One that a batch shared counts for the first of its runs.
+	Begun         uint32 `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckUse) Reset() {
+	*x = CheckUse{}
+	mi := &file_branchyard_v1_run_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckUse) ProtoMessage() {}
+
+func (x *CheckUse) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_run_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckUse.ProtoReflect.Descriptor instead.
+func (*CheckUse) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_run_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CheckUse) GetSetupUs() uint64 {
+	if x != nil {
+		return x.SetupUs
+	}
+	return 0
+}
+
+func (x *CheckUse) GetSetupCpuUs() uint64 {
+	if x != nil {
+		return x.SetupCpuUs
+	}
+	return 0
+}
+
+func (x *CheckUse) GetCheckUs() uint64 {
+	if x != nil {
+		return x.CheckUs
+	}
+	return 0
+}
+
+func (x *CheckUse) GetCheckCpuUs() uint64 {
+	if x != nil {
+		return x.CheckCpuUs
+	}
+	return 0
+}
+
+func (x *CheckUse) GetHandedBack() uint32 {
+	if x != nil {
+		return x.HandedBack
+	}
+	return 0
+}
+
+func (x *CheckUse) GetBegun() uint32 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
 // Conflict names what an attempt lost, and to whom.
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1107,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_branchyard_v1_run_proto_msgTypes[5]
+	mi := &file_branchyard_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1119,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_run_proto_msgTypes[5]
+	mi := &file_branchyard_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1132,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Conflict) GetPath() string {
@@ -1063,7 +1207,7 @@ type LiveRun struct {
 
 func (x *LiveRun) Reset() {
 	*x = LiveRun{}
-	mi := &file_branchyard_v1_run_proto_msgTypes[6]
+	mi := &file_branchyard_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1219,7 @@ func (x *LiveRun) String() string {
 func (*LiveRun) ProtoMessage() {}
 
 func (x *LiveRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_run_proto_msgTypes[6]
+	mi := &file_branchyard_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1232,7 @@ func (x *LiveRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveRun.ProtoReflect.Descriptor instead.
 func (*LiveRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LiveRun) GetId() string {
@@ -1212,7 +1356,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_branchyard_v1_run_proto_msgTypes[7]
+	mi := &file_branchyard_v1_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1368,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_run_proto_msgTypes[7]
+	mi := &file_branchyard_v1_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1381,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_v1_run_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reservation) GetRun() string {
@@ -1321,7 +1465,7 @@ var File_branchyard_v1_run_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\n" +
-	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xb6\x06\n" +
+	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xcb\x06\n" +
 	"\aRunSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1352,7 +1496,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\rscratch_bytes\x18z \x01(\x04R\fscratchBytes\x12\x14\n" +
 	"\x05image\x18{ \x01(\tR\x05image\x12$\n" +
 	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\x12\x17\n" +
-	"\x06resume\x18\x83\x01 \x01(\bR\x06resumeB\b\n" +
+	"\x06resume\x18\x83\x01 \x01(\bR\x06resume\x12\x13\n" +
+	"\x04mend\x18\x84\x01 \x01(\bR\x04mendB\b\n" +
 	"\x06_stdin\"e\n" +
 	"\x05Apply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
@@ -1376,7 +1521,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xd5\t\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x99\v\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1420,9 +1565,25 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\rfrom_snapshot\x18\x82\x01 \x01(\tR\ffromSnapshot\x12\"\n" +
 	"\flost_workers\x18\x83\x01 \x01(\rR\vlostWorkers\x12\x1d\n" +
 	"\adry_run\x18\xf0\x01 \x01(\bH\x00R\x06dryRun\x88\x01\x01\x12$\n" +
-	"\routput_masked\x18\xf1\x01 \x01(\bR\foutputMaskedB\n" +
+	"\routput_masked\x18\xf1\x01 \x01(\bR\foutputMasked\x12)\n" +
+	"\x10waited_before_us\x18\xc0\x02 \x01(\x04R\x0ewaitedBeforeUs\x120\n" +
+	"\x06checks\x18\xc1\x02 \x01(\v2\x17.branchyard.v1.CheckUseR\x06checks\x12(\n" +
+	"\x0fchecked_version\x18\xca\x02 \x01(\x04R\x0echeckedVersion\x12\x1e\n" +
 	"\n" +
-	"\b_dry_run\"\x9b\x01\n" +
+	"checked_by\x18\xcb\x02 \x01(\tR\tcheckedBy\x12\x1b\n" +
+	"\babridged\x18\xc8\x01 \x01(\bR\babridgedB\n" +
+	"\n" +
+	"\b_dry_run\"\xbb\x01\n" +
+	"\bCheckUse\x12\x19\n" +
+	"\bsetup_us\x18\x01 \x01(\x04R\asetupUs\x12 \n" +
+	"\fsetup_cpu_us\x18\x02 \x01(\x04R\n" +
+	"setupCpuUs\x12\x19\n" +
+	"\bcheck_us\x18\x03 \x01(\x04R\acheckUs\x12 \n" +
+	"\fcheck_cpu_us\x18\x04 \x01(\x04R\n" +
+	"checkCpuUs\x12\x1f\n" +
+	"\vhanded_back\x18\x05 \x01(\rR\n" +
+	"handedBack\x12\x14\n" +
+	"\x05begun\x18\x06 \x01(\rR\x05begun\"\x9b\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
@@ -1476,7 +1637,7 @@ func file_branchyard_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_branchyard_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_branchyard_v1_run_proto_goTypes = []any{
 	(Effect_Kind)(0),    // 0: branchyard.v1.Effect.Kind
 	(*RunSpec)(nil),     // 1: branchyard.v1.RunSpec
@@ -1484,9 +1645,10 @@ var file_branchyard_v1_run_proto_goTypes = []any{
 	(*Revert)(nil),      // 3: branchyard.v1.Revert
 	(*Effect)(nil),      // 4: branchyard.v1.Effect
 	(*Receipt)(nil),     // 5: branchyard.v1.Receipt
-	(*Conflict)(nil),    // 6: branchyard.v1.Conflict
-	(*LiveRun)(nil),     // 7: branchyard.v1.LiveRun
-	(*Reservation)(nil), // 8: branchyard.v1.Reservation
+	(*CheckUse)(nil),    // 6: branchyard.v1.CheckUse
+	(*Conflict)(nil),    // 7: branchyard.v1.Conflict
+	(*LiveRun)(nil),     // 8: branchyard.v1.LiveRun
+	(*Reservation)(nil), // 9: branchyard.v1.Reservation
 }
 var file_branchyard_v1_run_proto_depIdxs = []int32{
 	2, // 0: branchyard.v1.RunSpec.apply:type_name -> branchyard.v1.Apply
@@ -1494,13 +1656,14 @@ var file_branchyard_v1_run_proto_depIdxs = []int32{
 	4, // 2: branchyard.v1.RunSpec.effects:type_name -> branchyard.v1.Effect
 	2, // 3: branchyard.v1.RunSpec.auto_apply:type_name -> branchyard.v1.Apply
 	0, // 4: branchyard.v1.Effect.kind:type_name -> branchyard.v1.Effect.Kind
-	6, // 5: branchyard.v1.Receipt.conflicts:type_name -> branchyard.v1.Conflict
-	6, // 6: branchyard.v1.LiveRun.conflicts:type_name -> branchyard.v1.Conflict
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 5: branchyard.v1.Receipt.conflicts:type_name -> branchyard.v1.Conflict
+	6, // 6: branchyard.v1.Receipt.checks:type_name -> branchyard.v1.CheckUse
+	7, // 7: branchyard.v1.LiveRun.conflicts:type_name -> branchyard.v1.Conflict
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_run_proto_init() }
@@ -1510,14 +1673,14 @@ func file_branchyard_v1_run_proto_init() {
 	}
 	file_branchyard_v1_run_proto_msgTypes[0].OneofWrappers = []any{}
 	file_branchyard_v1_run_proto_msgTypes[4].OneofWrappers = []any{}
-	file_branchyard_v1_run_proto_msgTypes[6].OneofWrappers = []any{}
+	file_branchyard_v1_run_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_run_proto_rawDesc), len(file_branchyard_v1_run_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

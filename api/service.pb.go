@@ -79,7 +79,7 @@ func (x FileChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileChange_Kind.Descriptor instead.
 func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49, 0}
 }
 
 type Empty struct {
@@ -1359,8 +1359,10 @@ type CommitRequest struct {
 	// Replaces the run's commit message.
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// A conflict counts as heard only once the call is repeated with heard set. Otherwise it does once it has been sent.
-	Confirms      bool `protobuf:"varint,4,opt,name=confirms,proto3" json:"confirms,omitempty"`
-	Heard         bool `protobuf:"varint,5,opt,name=heard,proto3" json:"heard,omitempty"`
+	Confirms bool `protobuf:"varint,4,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	Heard    bool `protobuf:"varint,5,opt,name=heard,proto3" json:"heard,omitempty"`
+	// A failed check leaves the branch open, and is answered as a conflict. Otherwise it ends the run.
+	Mends         bool `protobuf:"varint,6,opt,name=mends,proto3" json:"mends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1428,13 @@ func (x *CommitRequest) GetConfirms() bool {
 func (x *CommitRequest) GetHeard() bool {
 	if x != nil {
 		return x.Heard
+	}
+	return false
+}
+
+func (x *CommitRequest) GetMends() bool {
+	if x != nil {
+		return x.Mends
 	}
 	return false
 }
@@ -1660,7 +1669,9 @@ type BranchConflict struct {
 	// The branch has dropped its writes to these. Each must be read again.
 	Stale []*StalePath `protobuf:"bytes,1,rep,name=stale,proto3" json:"stale,omitempty"`
 	// The conflict could not be repaired. The branch is a fresh one, and all of the work must be done again.
-	Restarted     bool `protobuf:"varint,2,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	Restarted bool `protobuf:"varint,2,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// Set in place of those, only for a CommitRequest that mends. The branch has dropped nothing.
+	FailedCheck   *FailedCheck `protobuf:"bytes,3,opt,name=failed_check,json=failedCheck,proto3" json:"failed_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1720,84 @@ func (x *BranchConflict) GetRestarted() bool {
 	return false
 }
 
+func (x *BranchConflict) GetFailedCheck() *FailedCheck {
+	if x != nil {
+		return x.FailedCheck
+	}
+	return nil
+}
+
+// FailedCheck is a check that kept some work from landing.
+type FailedCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "required", "apply", "rule" or "setup".
+	Name     string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Command  string `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	ExitCode int32  `protobuf:"varint,3,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Both of its streams, as text with secrets masked. Of a long output, the start and the end.
+	Output        string `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedCheck) Reset() {
+	*x = FailedCheck{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedCheck) ProtoMessage() {}
+
+func (x *FailedCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedCheck.ProtoReflect.Descriptor instead.
+func (*FailedCheck) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FailedCheck) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FailedCheck) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
+func (x *FailedCheck) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *FailedCheck) GetOutput() string {
+	if x != nil {
+		return x.Output
+	}
+	return ""
+}
+
 // StalePath is something that a branch read, and that another run has since changed.
 type StalePath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1728,7 +1817,7 @@ type StalePath struct {
 
 func (x *StalePath) Reset() {
 	*x = StalePath{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1829,7 @@ func (x *StalePath) String() string {
 func (*StalePath) ProtoMessage() {}
 
 func (x *StalePath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1842,7 @@ func (x *StalePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalePath.ProtoReflect.Descriptor instead.
 func (*StalePath) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StalePath) GetPath() string {
@@ -1810,7 +1899,7 @@ type Refreshed struct {
 
 func (x *Refreshed) Reset() {
 	*x = Refreshed{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1911,7 @@ func (x *Refreshed) String() string {
 func (*Refreshed) ProtoMessage() {}
 
 func (x *Refreshed) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1924,7 @@ func (x *Refreshed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refreshed.ProtoReflect.Descriptor instead.
 func (*Refreshed) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Refreshed) GetStale() []*StalePath {
@@ -1863,7 +1952,7 @@ type ReservationList struct {
 
 func (x *ReservationList) Reset() {
 	*x = ReservationList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1964,7 @@ func (x *ReservationList) String() string {
 func (*ReservationList) ProtoMessage() {}
 
 func (x *ReservationList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1977,7 @@ func (x *ReservationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationList.ProtoReflect.Descriptor instead.
 func (*ReservationList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReservationList) GetReservations() []*Reservation {
@@ -1916,7 +2005,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2017,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2030,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Head) GetVersion() uint64 {
@@ -1973,7 +2062,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2074,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2087,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *History) GetId() string {
@@ -2035,7 +2124,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2136,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2149,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -2099,14 +2188,18 @@ type Entry struct {
 	// Only a build tool wrote it.
 	Built bool `protobuf:"varint,7,opt,name=built,proto3" json:"built,omitempty"`
 	// Runs see files from oldest to newest by this, and then by mtime_ns.
-	Place         uint64 `protobuf:"varint,8,opt,name=place,proto3" json:"place,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Place uint64 `protobuf:"varint,8,opt,name=place,proto3" json:"place,omitempty"`
+	// The build tool wrote it for a rule whose target is its directory.
+	FillsTarget bool `protobuf:"varint,9,opt,name=fills_target,json=fillsTarget,proto3" json:"fills_target,omitempty"`
+	// Its directory has changed in another way since it was built. Only an export of a directory says so.
+	DirectoryChanged bool `protobuf:"varint,10,opt,name=directory_changed,json=directoryChanged,proto3" json:"directory_changed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2211,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2224,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Entry) GetPath() string {
@@ -2190,6 +2283,20 @@ func (x *Entry) GetPlace() uint64 {
 	return 0
 }
 
+func (x *Entry) GetFillsTarget() bool {
+	if x != nil {
+		return x.FillsTarget
+	}
+	return false
+}
+
+func (x *Entry) GetDirectoryChanged() bool {
+	if x != nil {
+		return x.DirectoryChanged
+	}
+	return false
+}
+
 // Listing holds a page of a directory's entries, sorted by name, or the one file that was named.
 type Listing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2203,7 +2310,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2322,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2335,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2263,7 +2370,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2382,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2395,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *File) GetEntry() *Entry {
@@ -2320,7 +2427,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2439,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2452,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportRequest) GetPath() string {
@@ -2387,7 +2494,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2506,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2519,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FileBatch) GetVersion() uint64 {
@@ -2443,7 +2550,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2562,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2575,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportRequest) GetHeader() *ImportHeader {
@@ -2533,7 +2640,7 @@ type ImportHeader struct {
 
 func (x *ImportHeader) Reset() {
 	*x = ImportHeader{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2652,7 @@ func (x *ImportHeader) String() string {
 func (*ImportHeader) ProtoMessage() {}
 
 func (x *ImportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2665,7 @@ func (x *ImportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHeader.ProtoReflect.Descriptor instead.
 func (*ImportHeader) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ImportHeader) GetId() string {
@@ -2671,7 +2778,7 @@ type ImportReservation struct {
 
 func (x *ImportReservation) Reset() {
 	*x = ImportReservation{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2790,7 @@ func (x *ImportReservation) String() string {
 func (*ImportReservation) ProtoMessage() {}
 
 func (x *ImportReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2803,7 @@ func (x *ImportReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReservation.ProtoReflect.Descriptor instead.
 func (*ImportReservation) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ImportReservation) GetPaths() []string {
@@ -2731,14 +2838,17 @@ type ImportFile struct {
 	// Of two new files, the one with the higher order gets the later modification time.
 	Order uint32 `protobuf:"varint,8,opt,name=order,proto3" json:"order,omitempty"`
 	// It counts as written by a build tool.
-	Built         bool `protobuf:"varint,9,opt,name=built,proto3" json:"built,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Built bool `protobuf:"varint,9,opt,name=built,proto3" json:"built,omitempty"`
+	// These are as in Entry, for a file that is built.
+	FillsTarget      bool `protobuf:"varint,10,opt,name=fills_target,json=fillsTarget,proto3" json:"fills_target,omitempty"`
+	DirectoryChanged bool `protobuf:"varint,11,opt,name=directory_changed,json=directoryChanged,proto3" json:"directory_changed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2860,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2873,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ImportFile) GetPath() string {
@@ -2829,6 +2939,20 @@ func (x *ImportFile) GetBuilt() bool {
 	return false
 }
 
+func (x *ImportFile) GetFillsTarget() bool {
+	if x != nil {
+		return x.FillsTarget
+	}
+	return false
+}
+
+func (x *ImportFile) GetDirectoryChanged() bool {
+	if x != nil {
+		return x.DirectoryChanged
+	}
+	return false
+}
+
 type ImportResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Receipt   *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -2844,7 +2968,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2980,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2993,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ImportResult) GetReceipt() *Receipt {
@@ -2928,7 +3052,8 @@ type Commit struct {
 	ChangesOmitted bool   `protobuf:"varint,7,opt,name=changes_omitted,json=changesOmitted,proto3" json:"changes_omitted,omitempty"`
 	Hash           []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
 	// As in the receipt.
-	Author string `protobuf:"bytes,110,opt,name=author,proto3" json:"author,omitempty"`
+	Author         string `protobuf:"bytes,110,opt,name=author,proto3" json:"author,omitempty"`
+	CheckedVersion uint64 `protobuf:"varint,330,opt,name=checked_version,json=checkedVersion,proto3" json:"checked_version,omitempty"`
 	// From Log and Watch: the id of the History.
 	History       string `protobuf:"bytes,240,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2937,7 +3062,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3074,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3087,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -3028,6 +3153,13 @@ func (x *Commit) GetAuthor() string {
 	return ""
 }
 
+func (x *Commit) GetCheckedVersion() uint64 {
+	if x != nil {
+		return x.CheckedVersion
+	}
+	return 0
+}
+
 func (x *Commit) GetHistory() string {
 	if x != nil {
 		return x.History
@@ -3052,7 +3184,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3196,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3209,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Change) GetKind() string {
@@ -3146,7 +3278,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3290,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3303,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -3246,7 +3378,7 @@ type CommitList struct {
 
 func (x *CommitList) Reset() {
 	*x = CommitList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3390,7 @@ func (x *CommitList) String() string {
 func (*CommitList) ProtoMessage() {}
 
 func (x *CommitList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3403,7 @@ func (x *CommitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitList.ProtoReflect.Descriptor instead.
 func (*CommitList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommitList) GetCommits() []*Commit {
@@ -3313,7 +3445,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3457,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3470,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -3372,7 +3504,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3516,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3529,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DiffRequest) GetId() string {
@@ -3455,7 +3587,7 @@ type FileDiff struct {
 
 func (x *FileDiff) Reset() {
 	*x = FileDiff{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3599,7 @@ func (x *FileDiff) String() string {
 func (*FileDiff) ProtoMessage() {}
 
 func (x *FileDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3612,7 @@ func (x *FileDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDiff.ProtoReflect.Descriptor instead.
 func (*FileDiff) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FileDiff) GetPath() string {
@@ -3548,7 +3680,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3692,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3705,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReplayRequest) GetAfter() uint64 {
@@ -3614,7 +3746,7 @@ type ReplayBatch struct {
 
 func (x *ReplayBatch) Reset() {
 	*x = ReplayBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3758,7 @@ func (x *ReplayBatch) String() string {
 func (*ReplayBatch) ProtoMessage() {}
 
 func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3771,7 @@ func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
 func (*ReplayBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplayBatch) GetChanges() []*FileChange {
@@ -3667,7 +3799,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3811,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3824,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FileChange) GetVersion() uint64 {
@@ -3764,7 +3896,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3908,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3921,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -3824,7 +3956,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3968,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3981,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Counter) GetKey() string {
@@ -3877,7 +4009,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4021,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4034,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -3938,7 +4070,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4082,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4095,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -3998,7 +4130,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4142,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4155,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -4059,7 +4191,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4203,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4216,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -4120,7 +4252,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4264,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4277,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -4181,7 +4313,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4325,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4338,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Policy) GetText() string {
@@ -4234,7 +4366,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4378,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4391,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -4285,7 +4417,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4429,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4442,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -4335,7 +4467,7 @@ type AddImageRequest struct {
 
 func (x *AddImageRequest) Reset() {
 	*x = AddImageRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4479,7 @@ func (x *AddImageRequest) String() string {
 func (*AddImageRequest) ProtoMessage() {}
 
 func (x *AddImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4492,7 @@ func (x *AddImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddImageRequest.ProtoReflect.Descriptor instead.
 func (*AddImageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AddImageRequest) GetName() string {
@@ -4401,7 +4533,7 @@ type ImageRequest struct {
 
 func (x *ImageRequest) Reset() {
 	*x = ImageRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4545,7 @@ func (x *ImageRequest) String() string {
 func (*ImageRequest) ProtoMessage() {}
 
 func (x *ImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +4558,7 @@ func (x *ImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRequest.ProtoReflect.Descriptor instead.
 func (*ImageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ImageRequest) GetName() string {
@@ -4455,7 +4587,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4599,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4612,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -4516,7 +4648,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4528,7 +4660,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,7 +4673,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -4574,7 +4706,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4718,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4731,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Token) GetToken() string {
@@ -4616,6 +4748,8 @@ type ConfigureRequest struct {
 	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	// How many versions of history to keep. Zero keeps all.
 	KeepVersions *uint64 `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	// In place of keep_versions.
+	KeepAge *KeepAge `protobuf:"bytes,200,opt,name=keep_age,json=keepAge,proto3" json:"keep_age,omitempty"`
 	// For a restore: raises each named tenant's committed_bytes to this.
 	CommittedBytes map[string]uint64 `protobuf:"bytes,4,rep,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Fence          *Fence            `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -4625,7 +4759,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4637,7 +4771,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +4784,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -4672,6 +4806,13 @@ func (x *ConfigureRequest) GetKeepVersions() uint64 {
 		return *x.KeepVersions
 	}
 	return 0
+}
+
+func (x *ConfigureRequest) GetKeepAge() *KeepAge {
+	if x != nil {
+		return x.KeepAge
+	}
+	return nil
 }
 
 func (x *ConfigureRequest) GetCommittedBytes() map[string]uint64 {
@@ -4698,7 +4839,7 @@ type ChangeTrustRequest struct {
 
 func (x *ChangeTrustRequest) Reset() {
 	*x = ChangeTrustRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4710,7 +4851,7 @@ func (x *ChangeTrustRequest) String() string {
 func (*ChangeTrustRequest) ProtoMessage() {}
 
 func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4723,7 +4864,7 @@ func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTrustRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTrustRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ChangeTrustRequest) GetChange() *TrustChange {
@@ -4748,15 +4889,19 @@ type Status struct {
 	Shards  []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	Tenants []*TenantStatus        `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Set when no leader answered, and the rest is what the gateway last knew.
-	Note          string `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
-	KeepVersions  uint64 `protobuf:"varint,6,opt,name=keep_versions,json=keepVersions,proto3" json:"keep_versions,omitempty"`
+	Note string `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
+	// The setting of `retain`. With neither, all is kept.
+	KeepVersions  uint64           `protobuf:"varint,6,opt,name=keep_versions,json=keepVersions,proto3" json:"keep_versions,omitempty"`
+	KeepAge       *KeepAge         `protobuf:"bytes,200,opt,name=keep_age,json=keepAge,proto3" json:"keep_age,omitempty"`
+	Warnings      []*Warning       `protobuf:"bytes,201,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Archives      []*ArchiveStatus `protobuf:"bytes,220,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4913,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4926,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -4826,6 +4971,27 @@ func (x *Status) GetKeepVersions() uint64 {
 	return 0
 }
 
+func (x *Status) GetKeepAge() *KeepAge {
+	if x != nil {
+		return x.KeepAge
+	}
+	return nil
+}
+
+func (x *Status) GetWarnings() []*Warning {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *Status) GetArchives() []*ArchiveStatus {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4849,7 +5015,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +5027,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +5040,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4964,7 +5130,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5142,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5155,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -5023,7 +5189,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5201,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5214,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -5106,7 +5272,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5284,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5297,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -5221,7 +5387,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5399,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[71]
+	mi := &file_branchyard_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5412,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{71}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Activity) GetSpanMs() uint32 {
@@ -5294,7 +5460,7 @@ type ActivityStep struct {
 
 func (x *ActivityStep) Reset() {
 	*x = ActivityStep{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[72]
+	mi := &file_branchyard_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5472,7 @@ func (x *ActivityStep) String() string {
 func (*ActivityStep) ProtoMessage() {}
 
 func (x *ActivityStep) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[72]
+	mi := &file_branchyard_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5485,7 @@ func (x *ActivityStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
 func (*ActivityStep) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{72}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ActivityStep) GetSpanMs() uint32 {
@@ -5352,7 +5518,7 @@ type TenantActivity struct {
 
 func (x *TenantActivity) Reset() {
 	*x = TenantActivity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[73]
+	mi := &file_branchyard_v1_service_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5364,7 +5530,7 @@ func (x *TenantActivity) String() string {
 func (*TenantActivity) ProtoMessage() {}
 
 func (x *TenantActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[73]
+	mi := &file_branchyard_v1_service_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5543,7 @@ func (x *TenantActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
 func (*TenantActivity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{73}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *TenantActivity) GetName() string {
@@ -5422,6 +5588,51 @@ func (x *TenantActivity) GetEntitlement() float64 {
 	return 0
 }
 
+type VerifySinceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The "version" of an earlier report that was ok.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifySinceRequest) Reset() {
+	*x = VerifySinceRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifySinceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifySinceRequest) ProtoMessage() {}
+
+func (x *VerifySinceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifySinceRequest.ProtoReflect.Descriptor instead.
+func (*VerifySinceRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *VerifySinceRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type VerifyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ok    bool                   `protobuf:"varint,1,opt,name=ok,proto3" json:"ok,omitempty"`
@@ -5439,7 +5650,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[74]
+	mi := &file_branchyard_v1_service_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5451,7 +5662,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[74]
+	mi := &file_branchyard_v1_service_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5464,7 +5675,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{74}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -5521,7 +5732,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[75]
+	mi := &file_branchyard_v1_service_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5744,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[75]
+	mi := &file_branchyard_v1_service_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5757,7 @@ func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
 func (*FileChange_Splice) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *FileChange_Splice) GetOffset() uint64 {
@@ -5574,7 +5785,7 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1abranchyard/v1/backup.proto\x1a\x1cbranchyard/v1/campaign.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
+	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1bbranchyard/v1/archive.proto\x1a\x1abranchyard/v1/backup.proto\x1a\x1cbranchyard/v1/campaign.proto\x1a\x1abranchyard/v1/export.proto\x1a\x19branchyard/v1/image.proto\x1a\x1dbranchyard/v1/retention.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
 	"\x05Empty\"\x97\x01\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -5671,13 +5882,14 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x12\n" +
-	"\x04kill\x18\x06 \x01(\bR\x04kill\"\x7f\n" +
+	"\x04kill\x18\x06 \x01(\bR\x04kill\"\x95\x01\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1a\n" +
 	"\bconfirms\x18\x04 \x01(\bR\bconfirms\x12\x14\n" +
-	"\x05heard\x18\x05 \x01(\bR\x05heard\"\x1e\n" +
+	"\x05heard\x18\x05 \x01(\bR\x05heard\x12\x14\n" +
+	"\x05mends\x18\x06 \x01(\bR\x05mends\"\x1e\n" +
 	"\fCloseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xf2\x02\n" +
 	"\vBranchReply\x120\n" +
@@ -5697,10 +5909,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\rExtendRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x17\n" +
-	"\amore_ms\x18\x03 \x01(\rR\x06moreMs\"^\n" +
+	"\amore_ms\x18\x03 \x01(\rR\x06moreMs\"\x9d\x01\n" +
 	"\x0eBranchConflict\x12.\n" +
 	"\x05stale\x18\x01 \x03(\v2\x18.branchyard.v1.StalePathR\x05stale\x12\x1c\n" +
-	"\trestarted\x18\x02 \x01(\bR\trestarted\"\x94\x01\n" +
+	"\trestarted\x18\x02 \x01(\bR\trestarted\x12=\n" +
+	"\ffailed_check\x18\x03 \x01(\v2\x1a.branchyard.v1.FailedCheckR\vfailedCheck\"p\n" +
+	"\vFailedCheck\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\acommand\x18\x02 \x01(\tR\acommand\x12\x1b\n" +
+	"\texit_code\x18\x03 \x01(\x05R\bexitCode\x12\x16\n" +
+	"\x06output\x18\x04 \x01(\tR\x06output\"\x94\x01\n" +
 	"\tStalePath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
@@ -5725,7 +5943,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x13\n" +
 	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05afterB\x05\n" +
-	"\x03_at\"\xbc\x01\n" +
+	"\x03_at\"\x8c\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -5734,7 +5952,10 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x19\n" +
 	"\bmtime_ns\x18\x06 \x01(\x03R\amtimeNs\x12\x14\n" +
 	"\x05built\x18\a \x01(\bR\x05built\x12\x14\n" +
-	"\x05place\x18\b \x01(\x04R\x05place\"g\n" +
+	"\x05place\x18\b \x01(\x04R\x05place\x12!\n" +
+	"\ffills_target\x18\t \x01(\bR\vfillsTarget\x12+\n" +
+	"\x11directory_changed\x18\n" +
+	" \x01(\bR\x10directoryChanged\"g\n" +
 	"\aListing\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.branchyard.v1.EntryR\aentries\x12\x12\n" +
@@ -5777,7 +5998,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05_base\"T\n" +
 	"\x11ImportReservation\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12)\n" +
-	"\x10context_prefixes\x18\x02 \x03(\tR\x0fcontextPrefixes\"\xf2\x01\n" +
+	"\x10context_prefixes\x18\x02 \x03(\tR\x0fcontextPrefixes\"\xc2\x02\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -5788,7 +6009,10 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\rexpect_sha256\x18\x06 \x01(\fH\x00R\fexpectSha256\x88\x01\x01\x12\x14\n" +
 	"\x05merge\x18\a \x01(\bR\x05merge\x12\x14\n" +
 	"\x05order\x18\b \x01(\rR\x05order\x12\x14\n" +
-	"\x05built\x18\t \x01(\bR\x05builtB\x10\n" +
+	"\x05built\x18\t \x01(\bR\x05built\x12!\n" +
+	"\ffills_target\x18\n" +
+	" \x01(\bR\vfillsTarget\x12+\n" +
+	"\x11directory_changed\x18\v \x01(\bR\x10directoryChangedB\x10\n" +
 	"\x0e_expect_sha256\"\xc0\x01\n" +
 	"\fImportResult\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x18\n" +
@@ -5796,7 +6020,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12\x1c\n" +
 	"\tunchanged\x18\x04 \x01(\x04R\tunchanged\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06ticket\x18\x1e \x01(\x06R\x06ticket\"\xa0\x02\n" +
+	"\x06ticket\x18\x1e \x01(\x06R\x06ticket\"\xca\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -5806,7 +6030,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x03(\v2\x15.branchyard.v1.ChangeR\achanges\x12'\n" +
 	"\x0fchanges_omitted\x18\a \x01(\bR\x0echangesOmitted\x12\x12\n" +
 	"\x04hash\x18\b \x01(\fR\x04hash\x12\x16\n" +
-	"\x06author\x18n \x01(\tR\x06author\x12\x19\n" +
+	"\x06author\x18n \x01(\tR\x06author\x12(\n" +
+	"\x0fchecked_version\x18\xca\x02 \x01(\x04R\x0echeckedVersion\x12\x19\n" +
 	"\ahistory\x18\xf0\x01 \x01(\tR\ahistory\"\x8f\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
@@ -5936,13 +6161,14 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12*\n" +
 	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x1d\n" +
 	"\x05Token\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xdb\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x8f\x03\n" +
 	"\x10ConfigureRequest\x12\x1d\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tR\tdrainNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
 	"removeNode\x12(\n" +
-	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12\\\n" +
+	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x122\n" +
+	"\bkeep_age\x18\xc8\x01 \x01(\v2\x16.branchyard.v1.KeepAgeR\akeepAge\x12\\\n" +
 	"\x0fcommitted_bytes\x18\x04 \x03(\v23.branchyard.v1.ConfigureRequest.CommittedBytesEntryR\x0ecommittedBytes\x12*\n" +
 	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fence\x1aA\n" +
 	"\x13CommittedBytesEntry\x12\x10\n" +
@@ -5951,14 +6177,17 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x0e_keep_versions\"t\n" +
 	"\x12ChangeTrustRequest\x122\n" +
 	"\x06change\x18\x01 \x01(\v2\x1a.branchyard.v1.TrustChangeR\x06change\x12*\n" +
-	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\xf1\x01\n" +
+	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x95\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.branchyard.v1.NodeStatusR\x05nodes\x122\n" +
 	"\x06shards\x18\x03 \x03(\v2\x1a.branchyard.v1.ShardStatusR\x06shards\x125\n" +
 	"\atenants\x18\x04 \x03(\v2\x1b.branchyard.v1.TenantStatusR\atenants\x12\x12\n" +
 	"\x04note\x18\x05 \x01(\tR\x04note\x12#\n" +
-	"\rkeep_versions\x18\x06 \x01(\x04R\fkeepVersions\"\x8f\x02\n" +
+	"\rkeep_versions\x18\x06 \x01(\x04R\fkeepVersions\x122\n" +
+	"\bkeep_age\x18\xc8\x01 \x01(\v2\x16.branchyard.v1.KeepAgeR\akeepAge\x123\n" +
+	"\bwarnings\x18\xc9\x01 \x03(\v2\x16.branchyard.v1.WarningR\bwarnings\x129\n" +
+	"\barchives\x18\xdc\x01 \x03(\v2\x1c.branchyard.v1.ArchiveStatusR\barchives\"\x8f\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -6012,14 +6241,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\x04R\arefused\x12!\n" +
 	"\fcommit_share\x18\x04 \x01(\x01R\vcommitShare\x12\x1b\n" +
 	"\tcpu_share\x18\x05 \x01(\x01R\bcpuShare\x12 \n" +
-	"\ventitlement\x18\x06 \x01(\x01R\ventitlement\"\x9e\x01\n" +
+	"\ventitlement\x18\x06 \x01(\x01R\ventitlement\".\n" +
+	"\x12VerifySinceRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x9e\x01\n" +
 	"\fVerifyReport\x12\x0e\n" +
 	"\x02ok\x18\x01 \x01(\bR\x02ok\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xd6\x1e\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xe2!\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -6046,7 +6277,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"GetHistory\x12\x14.branchyard.v1.Empty\x1a\x16.branchyard.v1.History\x12:\n" +
 	"\x04List\x12\x1a.branchyard.v1.PathRequest\x1a\x16.branchyard.v1.Listing\x127\n" +
 	"\x04Read\x12\x1a.branchyard.v1.PathRequest\x1a\x13.branchyard.v1.File\x12B\n" +
-	"\x06Export\x12\x1c.branchyard.v1.ExportRequest\x1a\x18.branchyard.v1.FileBatch0\x01\x12E\n" +
+	"\x06Export\x12\x1c.branchyard.v1.ExportRequest\x1a\x18.branchyard.v1.FileBatch0\x01\x12C\n" +
+	"\aExports\x12\x1d.branchyard.v1.ExportsRequest\x1a\x19.branchyard.v1.ExportList\x12E\n" +
 	"\x06Import\x12\x1c.branchyard.v1.ImportRequest\x1a\x1b.branchyard.v1.ImportResult(\x01\x12;\n" +
 	"\x03Log\x12\x19.branchyard.v1.LogRequest\x1a\x19.branchyard.v1.CommitList\x12A\n" +
 	"\x05Watch\x12\x1b.branchyard.v1.WatchRequest\x1a\x19.branchyard.v1.CommitList0\x01\x12=\n" +
@@ -6082,8 +6314,12 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\vBackUpQueue\x12\x1c.branchyard.v1.BackupRequest\x1a\x18.branchyard.v1.QueuePart0\x01\x12H\n" +
 	"\fRestoreQueue\x12\".branchyard.v1.RestoreQueueRequest\x1a\x14.branchyard.v1.Empty\x12N\n" +
 	"\x0fBackUpSnapshots\x12\x1c.branchyard.v1.BackupRequest\x1a\x1b.branchyard.v1.SnapshotPart0\x01\x12F\n" +
-	"\x0fRestoreSnapshot\x12\x1b.branchyard.v1.SnapshotPart\x1a\x14.branchyard.v1.Empty(\x01\x12;\n" +
-	"\x06Verify\x12\x14.branchyard.v1.Empty\x1a\x1b.branchyard.v1.VerifyReportB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
+	"\x0fRestoreSnapshot\x12\x1b.branchyard.v1.SnapshotPart\x1a\x14.branchyard.v1.Empty(\x01\x12J\n" +
+	"\vNoteArchive\x12\x1a.branchyard.v1.ArchiveNote\x1a\x1d.branchyard.v1.ArchiveRecords0\x01\x12S\n" +
+	"\x0eReadArchiveLog\x12 .branchyard.v1.ArchiveLogRequest\x1a\x1d.branchyard.v1.ArchiveRecords0\x01\x12U\n" +
+	"\x0fReadArchivePage\x12!.branchyard.v1.ArchivePageRequest\x1a\x1d.branchyard.v1.ArchiveRecords0\x01\x12;\n" +
+	"\x06Verify\x12\x14.branchyard.v1.Empty\x1a\x1b.branchyard.v1.VerifyReport\x12M\n" +
+	"\vVerifySince\x12!.branchyard.v1.VerifySinceRequest\x1a\x1b.branchyard.v1.VerifyReportB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
 	file_branchyard_v1_service_proto_rawDescOnce sync.Once
@@ -6098,7 +6334,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),                  // 1: branchyard.v1.Empty
@@ -6124,263 +6360,289 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*BranchReply)(nil),            // 21: branchyard.v1.BranchReply
 	(*ExtendRequest)(nil),          // 22: branchyard.v1.ExtendRequest
 	(*BranchConflict)(nil),         // 23: branchyard.v1.BranchConflict
-	(*StalePath)(nil),              // 24: branchyard.v1.StalePath
-	(*Refreshed)(nil),              // 25: branchyard.v1.Refreshed
-	(*ReservationList)(nil),        // 26: branchyard.v1.ReservationList
-	(*Head)(nil),                   // 27: branchyard.v1.Head
-	(*History)(nil),                // 28: branchyard.v1.History
-	(*PathRequest)(nil),            // 29: branchyard.v1.PathRequest
-	(*Entry)(nil),                  // 30: branchyard.v1.Entry
-	(*Listing)(nil),                // 31: branchyard.v1.Listing
-	(*File)(nil),                   // 32: branchyard.v1.File
-	(*ExportRequest)(nil),          // 33: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),              // 34: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),          // 35: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),           // 36: branchyard.v1.ImportHeader
-	(*ImportReservation)(nil),      // 37: branchyard.v1.ImportReservation
-	(*ImportFile)(nil),             // 38: branchyard.v1.ImportFile
-	(*ImportResult)(nil),           // 39: branchyard.v1.ImportResult
-	(*Commit)(nil),                 // 40: branchyard.v1.Commit
-	(*Change)(nil),                 // 41: branchyard.v1.Change
-	(*LogRequest)(nil),             // 42: branchyard.v1.LogRequest
-	(*CommitList)(nil),             // 43: branchyard.v1.CommitList
-	(*WatchRequest)(nil),           // 44: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),            // 45: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),               // 46: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),          // 47: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),            // 48: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),             // 49: branchyard.v1.FileChange
-	(*KeyRequest)(nil),             // 50: branchyard.v1.KeyRequest
-	(*Counter)(nil),                // 51: branchyard.v1.Counter
-	(*CounterList)(nil),            // 52: branchyard.v1.CounterList
-	(*ContextEntry)(nil),           // 53: branchyard.v1.ContextEntry
-	(*ContextList)(nil),            // 54: branchyard.v1.ContextList
-	(*MessageList)(nil),            // 55: branchyard.v1.MessageList
-	(*MailboxList)(nil),            // 56: branchyard.v1.MailboxList
-	(*Policy)(nil),                 // 57: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 58: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),             // 59: branchyard.v1.TenantList
-	(*AddImageRequest)(nil),        // 60: branchyard.v1.AddImageRequest
-	(*ImageRequest)(nil),           // 61: branchyard.v1.ImageRequest
-	(*SetTenantRequest)(nil),       // 62: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),           // 63: branchyard.v1.TokenRequest
-	(*Token)(nil),                  // 64: branchyard.v1.Token
-	(*ConfigureRequest)(nil),       // 65: branchyard.v1.ConfigureRequest
-	(*ChangeTrustRequest)(nil),     // 66: branchyard.v1.ChangeTrustRequest
-	(*Status)(nil),                 // 67: branchyard.v1.Status
-	(*NodeStatus)(nil),             // 68: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),            // 69: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),          // 70: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),           // 71: branchyard.v1.TenantStatus
-	(*Activity)(nil),               // 72: branchyard.v1.Activity
-	(*ActivityStep)(nil),           // 73: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),         // 74: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),           // 75: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil),      // 76: branchyard.v1.FileChange.Splice
-	nil,                            // 77: branchyard.v1.ConfigureRequest.CommittedBytesEntry
-	(*RunSpec)(nil),                // 78: branchyard.v1.RunSpec
-	(*Receipt)(nil),                // 79: branchyard.v1.Receipt
-	(*LiveRun)(nil),                // 80: branchyard.v1.LiveRun
-	(*Reservation)(nil),            // 81: branchyard.v1.Reservation
-	(*Tenant)(nil),                 // 82: branchyard.v1.Tenant
-	(*ImageManifest)(nil),          // 83: branchyard.v1.ImageManifest
-	(*TrustChange)(nil),            // 84: branchyard.v1.TrustChange
-	(*StartCampaignRequest)(nil),   // 85: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 86: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 87: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 88: branchyard.v1.ControlCampaignRequest
-	(*JoinRequest)(nil),            // 89: branchyard.v1.JoinRequest
-	(*ImagePart)(nil),              // 90: branchyard.v1.ImagePart
-	(*Image)(nil),                  // 91: branchyard.v1.Image
-	(*HeldHistory)(nil),            // 92: branchyard.v1.HeldHistory
-	(*BackupRequest)(nil),          // 93: branchyard.v1.BackupRequest
-	(*RestoreQueueRequest)(nil),    // 94: branchyard.v1.RestoreQueueRequest
-	(*SnapshotPart)(nil),           // 95: branchyard.v1.SnapshotPart
-	(*StartCampaignResult)(nil),    // 96: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 97: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 98: branchyard.v1.CampaignList
-	(*ImageList)(nil),              // 99: branchyard.v1.ImageList
-	(*JoinResult)(nil),             // 100: branchyard.v1.JoinResult
-	(*QueuePart)(nil),              // 101: branchyard.v1.QueuePart
+	(*FailedCheck)(nil),            // 24: branchyard.v1.FailedCheck
+	(*StalePath)(nil),              // 25: branchyard.v1.StalePath
+	(*Refreshed)(nil),              // 26: branchyard.v1.Refreshed
+	(*ReservationList)(nil),        // 27: branchyard.v1.ReservationList
+	(*Head)(nil),                   // 28: branchyard.v1.Head
+	(*History)(nil),                // 29: branchyard.v1.History
+	(*PathRequest)(nil),            // 30: branchyard.v1.PathRequest
+	(*Entry)(nil),                  // 31: branchyard.v1.Entry
+	(*Listing)(nil),                // 32: branchyard.v1.Listing
+	(*File)(nil),                   // 33: branchyard.v1.File
+	(*ExportRequest)(nil),          // 34: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),              // 35: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),          // 36: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),           // 37: branchyard.v1.ImportHeader
+	(*ImportReservation)(nil),      // 38: branchyard.v1.ImportReservation
+	(*ImportFile)(nil),             // 39: branchyard.v1.ImportFile
+	(*ImportResult)(nil),           // 40: branchyard.v1.ImportResult
+	(*Commit)(nil),                 // 41: branchyard.v1.Commit
+	(*Change)(nil),                 // 42: branchyard.v1.Change
+	(*LogRequest)(nil),             // 43: branchyard.v1.LogRequest
+	(*CommitList)(nil),             // 44: branchyard.v1.CommitList
+	(*WatchRequest)(nil),           // 45: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),            // 46: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),               // 47: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),          // 48: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),            // 49: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),             // 50: branchyard.v1.FileChange
+	(*KeyRequest)(nil),             // 51: branchyard.v1.KeyRequest
+	(*Counter)(nil),                // 52: branchyard.v1.Counter
+	(*CounterList)(nil),            // 53: branchyard.v1.CounterList
+	(*ContextEntry)(nil),           // 54: branchyard.v1.ContextEntry
+	(*ContextList)(nil),            // 55: branchyard.v1.ContextList
+	(*MessageList)(nil),            // 56: branchyard.v1.MessageList
+	(*MailboxList)(nil),            // 57: branchyard.v1.MailboxList
+	(*Policy)(nil),                 // 58: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 59: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),             // 60: branchyard.v1.TenantList
+	(*AddImageRequest)(nil),        // 61: branchyard.v1.AddImageRequest
+	(*ImageRequest)(nil),           // 62: branchyard.v1.ImageRequest
+	(*SetTenantRequest)(nil),       // 63: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),           // 64: branchyard.v1.TokenRequest
+	(*Token)(nil),                  // 65: branchyard.v1.Token
+	(*ConfigureRequest)(nil),       // 66: branchyard.v1.ConfigureRequest
+	(*ChangeTrustRequest)(nil),     // 67: branchyard.v1.ChangeTrustRequest
+	(*Status)(nil),                 // 68: branchyard.v1.Status
+	(*NodeStatus)(nil),             // 69: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),            // 70: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),          // 71: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),           // 72: branchyard.v1.TenantStatus
+	(*Activity)(nil),               // 73: branchyard.v1.Activity
+	(*ActivityStep)(nil),           // 74: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),         // 75: branchyard.v1.TenantActivity
+	(*VerifySinceRequest)(nil),     // 76: branchyard.v1.VerifySinceRequest
+	(*VerifyReport)(nil),           // 77: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil),      // 78: branchyard.v1.FileChange.Splice
+	nil,                            // 79: branchyard.v1.ConfigureRequest.CommittedBytesEntry
+	(*RunSpec)(nil),                // 80: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 81: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 82: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 83: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 84: branchyard.v1.Tenant
+	(*ImageManifest)(nil),          // 85: branchyard.v1.ImageManifest
+	(*KeepAge)(nil),                // 86: branchyard.v1.KeepAge
+	(*TrustChange)(nil),            // 87: branchyard.v1.TrustChange
+	(*Warning)(nil),                // 88: branchyard.v1.Warning
+	(*ArchiveStatus)(nil),          // 89: branchyard.v1.ArchiveStatus
+	(*StartCampaignRequest)(nil),   // 90: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 91: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 92: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 93: branchyard.v1.ControlCampaignRequest
+	(*ExportsRequest)(nil),         // 94: branchyard.v1.ExportsRequest
+	(*JoinRequest)(nil),            // 95: branchyard.v1.JoinRequest
+	(*ImagePart)(nil),              // 96: branchyard.v1.ImagePart
+	(*Image)(nil),                  // 97: branchyard.v1.Image
+	(*HeldHistory)(nil),            // 98: branchyard.v1.HeldHistory
+	(*BackupRequest)(nil),          // 99: branchyard.v1.BackupRequest
+	(*RestoreQueueRequest)(nil),    // 100: branchyard.v1.RestoreQueueRequest
+	(*SnapshotPart)(nil),           // 101: branchyard.v1.SnapshotPart
+	(*ArchiveNote)(nil),            // 102: branchyard.v1.ArchiveNote
+	(*ArchiveLogRequest)(nil),      // 103: branchyard.v1.ArchiveLogRequest
+	(*ArchivePageRequest)(nil),     // 104: branchyard.v1.ArchivePageRequest
+	(*StartCampaignResult)(nil),    // 105: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 106: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 107: branchyard.v1.CampaignList
+	(*ExportList)(nil),             // 108: branchyard.v1.ExportList
+	(*ImageList)(nil),              // 109: branchyard.v1.ImageList
+	(*JoinResult)(nil),             // 110: branchyard.v1.JoinResult
+	(*QueuePart)(nil),              // 111: branchyard.v1.QueuePart
+	(*ArchiveRecords)(nil),         // 112: branchyard.v1.ArchiveRecords
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	78,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	79,  // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	80,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	81,  // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,   // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,   // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,   // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,   // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,   // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,   // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	79,  // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	80,  // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	80,  // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	79,  // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	80,  // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	81,  // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	82,  // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	82,  // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	81,  // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	82,  // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15,  // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	79,  // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	81,  // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,   // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
 	23,  // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
-	24,  // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
-	24,  // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
-	81,  // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	30,  // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	30,  // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	32,  // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	36,  // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	38,  // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	53,  // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	37,  // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
-	79,  // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	41,  // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	40,  // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	32,  // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	32,  // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	41,  // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
-	49,  // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,   // 34: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	76,  // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	40,  // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	51,  // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	53,  // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	82,  // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	83,  // 40: branchyard.v1.AddImageRequest.manifest:type_name -> branchyard.v1.ImageManifest
-	15,  // 41: branchyard.v1.AddImageRequest.fence:type_name -> branchyard.v1.Fence
-	15,  // 42: branchyard.v1.ImageRequest.fence:type_name -> branchyard.v1.Fence
-	82,  // 43: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	15,  // 44: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
-	15,  // 45: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	77,  // 46: branchyard.v1.ConfigureRequest.committed_bytes:type_name -> branchyard.v1.ConfigureRequest.CommittedBytesEntry
-	15,  // 47: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	84,  // 48: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
-	15,  // 49: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
-	68,  // 50: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	69,  // 51: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	71,  // 52: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	70,  // 53: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	74,  // 54: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	73,  // 55: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,   // 56: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,   // 57: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,   // 58: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,   // 59: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10,  // 60: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12,  // 61: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14,  // 62: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16,  // 63: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,   // 64: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	78,  // 65: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	85,  // 66: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	86,  // 67: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	87,  // 68: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	88,  // 69: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
-	17,  // 70: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18,  // 71: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19,  // 72: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20,  // 73: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	22,  // 74: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
-	1,   // 75: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	1,   // 76: branchyard.v1.Branchyard.GetHistory:input_type -> branchyard.v1.Empty
-	29,  // 77: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	29,  // 78: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	33,  // 79: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	35,  // 80: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	42,  // 81: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	44,  // 82: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	45,  // 83: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	47,  // 84: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	50,  // 85: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	50,  // 86: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	50,  // 87: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	50,  // 88: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	50,  // 89: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	50,  // 90: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,   // 91: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,   // 92: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,   // 93: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
-	1,   // 94: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,   // 95: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	58,  // 96: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	62,  // 97: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	63,  // 98: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	63,  // 99: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	65,  // 100: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	66,  // 101: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
-	89,  // 102: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	90,  // 103: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
-	90,  // 104: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
-	60,  // 105: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
-	61,  // 106: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
-	91,  // 107: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
-	92,  // 108: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
-	93,  // 109: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
-	94,  // 110: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
-	93,  // 111: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
-	95,  // 112: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
-	1,   // 113: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,   // 114: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,   // 115: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,   // 116: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,   // 117: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11,  // 118: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13,  // 119: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,   // 120: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11,  // 121: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	26,  // 122: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,   // 123: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	96,  // 124: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	97,  // 125: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	98,  // 126: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	97,  // 127: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21,  // 128: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21,  // 129: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21,  // 130: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21,  // 131: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	21,  // 132: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
-	27,  // 133: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	28,  // 134: branchyard.v1.Branchyard.GetHistory:output_type -> branchyard.v1.History
-	31,  // 135: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	32,  // 136: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	34,  // 137: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	39,  // 138: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	43,  // 139: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	43,  // 140: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	46,  // 141: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	48,  // 142: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	51,  // 143: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	52,  // 144: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	53,  // 145: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	54,  // 146: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	55,  // 147: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	56,  // 148: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	57,  // 149: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	59,  // 150: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	99,  // 151: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
-	67,  // 152: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	72,  // 153: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	79,  // 154: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	82,  // 155: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	64,  // 156: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,   // 157: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,   // 158: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,   // 159: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	100, // 160: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	1,   // 161: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
-	90,  // 162: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
-	91,  // 163: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
-	1,   // 164: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
-	83,  // 165: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
-	92,  // 166: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
-	101, // 167: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
-	1,   // 168: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
-	95,  // 169: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
-	1,   // 170: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
-	75,  // 171: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	114, // [114:172] is the sub-list for method output_type
-	56,  // [56:114] is the sub-list for method input_type
-	56,  // [56:56] is the sub-list for extension type_name
-	56,  // [56:56] is the sub-list for extension extendee
-	0,   // [0:56] is the sub-list for field type_name
+	25,  // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
+	24,  // 18: branchyard.v1.BranchConflict.failed_check:type_name -> branchyard.v1.FailedCheck
+	25,  // 19: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
+	83,  // 20: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	31,  // 21: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	31,  // 22: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	33,  // 23: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	37,  // 24: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	39,  // 25: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	54,  // 26: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	38,  // 27: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
+	81,  // 28: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	42,  // 29: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	41,  // 30: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	33,  // 31: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	33,  // 32: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	42,  // 33: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
+	50,  // 34: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,   // 35: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	78,  // 36: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	41,  // 37: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	52,  // 38: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	54,  // 39: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	84,  // 40: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	85,  // 41: branchyard.v1.AddImageRequest.manifest:type_name -> branchyard.v1.ImageManifest
+	15,  // 42: branchyard.v1.AddImageRequest.fence:type_name -> branchyard.v1.Fence
+	15,  // 43: branchyard.v1.ImageRequest.fence:type_name -> branchyard.v1.Fence
+	84,  // 44: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15,  // 45: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15,  // 46: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	86,  // 47: branchyard.v1.ConfigureRequest.keep_age:type_name -> branchyard.v1.KeepAge
+	79,  // 48: branchyard.v1.ConfigureRequest.committed_bytes:type_name -> branchyard.v1.ConfigureRequest.CommittedBytesEntry
+	15,  // 49: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	87,  // 50: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
+	15,  // 51: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
+	69,  // 52: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	70,  // 53: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	72,  // 54: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	86,  // 55: branchyard.v1.Status.keep_age:type_name -> branchyard.v1.KeepAge
+	88,  // 56: branchyard.v1.Status.warnings:type_name -> branchyard.v1.Warning
+	89,  // 57: branchyard.v1.Status.archives:type_name -> branchyard.v1.ArchiveStatus
+	71,  // 58: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	75,  // 59: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	74,  // 60: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,   // 61: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,   // 62: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,   // 63: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,   // 64: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10,  // 65: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12,  // 66: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14,  // 67: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16,  // 68: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,   // 69: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	80,  // 70: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	90,  // 71: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	91,  // 72: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	92,  // 73: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	93,  // 74: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	17,  // 75: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18,  // 76: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19,  // 77: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20,  // 78: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	22,  // 79: branchyard.v1.Branchyard.Extend:input_type -> branchyard.v1.ExtendRequest
+	1,   // 80: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	1,   // 81: branchyard.v1.Branchyard.GetHistory:input_type -> branchyard.v1.Empty
+	30,  // 82: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	30,  // 83: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	34,  // 84: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	94,  // 85: branchyard.v1.Branchyard.Exports:input_type -> branchyard.v1.ExportsRequest
+	36,  // 86: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	43,  // 87: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	45,  // 88: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	46,  // 89: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	48,  // 90: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	51,  // 91: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	51,  // 92: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	51,  // 93: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	51,  // 94: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	51,  // 95: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	51,  // 96: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,   // 97: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,   // 98: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,   // 99: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
+	1,   // 100: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,   // 101: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	59,  // 102: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	63,  // 103: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	64,  // 104: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	64,  // 105: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	66,  // 106: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	67,  // 107: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
+	95,  // 108: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	96,  // 109: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
+	96,  // 110: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
+	61,  // 111: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
+	62,  // 112: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
+	97,  // 113: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
+	98,  // 114: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
+	99,  // 115: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
+	100, // 116: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
+	99,  // 117: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
+	101, // 118: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
+	102, // 119: branchyard.v1.Branchyard.NoteArchive:input_type -> branchyard.v1.ArchiveNote
+	103, // 120: branchyard.v1.Branchyard.ReadArchiveLog:input_type -> branchyard.v1.ArchiveLogRequest
+	104, // 121: branchyard.v1.Branchyard.ReadArchivePage:input_type -> branchyard.v1.ArchivePageRequest
+	1,   // 122: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	76,  // 123: branchyard.v1.Branchyard.VerifySince:input_type -> branchyard.v1.VerifySinceRequest
+	2,   // 124: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,   // 125: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,   // 126: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,   // 127: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11,  // 128: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13,  // 129: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,   // 130: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11,  // 131: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	27,  // 132: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,   // 133: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	105, // 134: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	106, // 135: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	107, // 136: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	106, // 137: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21,  // 138: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21,  // 139: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21,  // 140: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21,  // 141: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21,  // 142: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	28,  // 143: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	29,  // 144: branchyard.v1.Branchyard.GetHistory:output_type -> branchyard.v1.History
+	32,  // 145: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	33,  // 146: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	35,  // 147: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	108, // 148: branchyard.v1.Branchyard.Exports:output_type -> branchyard.v1.ExportList
+	40,  // 149: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	44,  // 150: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	44,  // 151: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	47,  // 152: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	49,  // 153: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	52,  // 154: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	53,  // 155: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	54,  // 156: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	55,  // 157: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	56,  // 158: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	57,  // 159: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	58,  // 160: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	60,  // 161: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	109, // 162: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
+	68,  // 163: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	73,  // 164: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	81,  // 165: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	84,  // 166: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	65,  // 167: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,   // 168: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,   // 169: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,   // 170: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	110, // 171: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	1,   // 172: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
+	96,  // 173: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
+	97,  // 174: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
+	1,   // 175: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
+	85,  // 176: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
+	98,  // 177: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
+	111, // 178: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
+	1,   // 179: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
+	101, // 180: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
+	1,   // 181: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
+	112, // 182: branchyard.v1.Branchyard.NoteArchive:output_type -> branchyard.v1.ArchiveRecords
+	112, // 183: branchyard.v1.Branchyard.ReadArchiveLog:output_type -> branchyard.v1.ArchiveRecords
+	112, // 184: branchyard.v1.Branchyard.ReadArchivePage:output_type -> branchyard.v1.ArchiveRecords
+	77,  // 185: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	77,  // 186: branchyard.v1.Branchyard.VerifySince:output_type -> branchyard.v1.VerifyReport
+	124, // [124:187] is the sub-list for method output_type
+	61,  // [61:124] is the sub-list for method input_type
+	61,  // [61:61] is the sub-list for extension type_name
+	61,  // [61:61] is the sub-list for extension extendee
+	0,   // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -6388,29 +6650,32 @@ func file_branchyard_v1_service_proto_init() {
 	if File_branchyard_v1_service_proto != nil {
 		return
 	}
+	file_branchyard_v1_archive_proto_init()
 	file_branchyard_v1_backup_proto_init()
 	file_branchyard_v1_campaign_proto_init()
+	file_branchyard_v1_export_proto_init()
 	file_branchyard_v1_image_proto_init()
+	file_branchyard_v1_retention_proto_init()
 	file_branchyard_v1_run_proto_init()
 	file_branchyard_v1_tenant_proto_init()
 	file_branchyard_v1_trust_proto_init()
 	file_branchyard_v1_service_proto_msgTypes[20].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[28].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[32].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[35].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[37].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[41].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[43].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[64].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[71].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[33].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[36].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[38].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[42].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[44].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[50].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[65].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   77,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,10 +42,14 @@ type Tenant struct {
 	RequiredCheck []string `protobuf:"bytes,10,rep,name=required_check,json=requiredCheck,proto3" json:"required_check,omitempty"`
 	// Fills /cache for its checks. What it leaves there is kept, and used again while all that it read is unchanged.
 	CheckSetup []string `protobuf:"bytes,121,rep,name=check_setup,json=checkSetup,proto3" json:"check_setup,omitempty"`
+	// How many waiting runs may share one required check. The default is 1.
+	CheckBatch uint32 `protobuf:"varint,330,opt,name=check_batch,json=checkBatch,proto3" json:"check_batch,omitempty"`
 	// Hosts that the proxy serves.
 	AllowHosts []string `protobuf:"bytes,11,rep,name=allow_hosts,json=allowHosts,proto3" json:"allow_hosts,omitempty"`
 	// NAME=VALUE pairs given to runs and masked in their output. Listings leave out the values.
 	Secrets []string `protobuf:"bytes,12,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// Secrets that runs can use but not read. With secrets they make one list: setting either field replaces both.
+	HiddenKeys []*HiddenKey `protobuf:"bytes,590,rep,name=hidden_keys,json=hiddenKeys,proto3" json:"hidden_keys,omitempty"`
 	// A folder on every worker to use as the sandbox's root.
 	Rootfs string `protobuf:"bytes,13,opt,name=rootfs,proto3" json:"rootfs,omitempty"`
 	// The name of an image to use as the root instead.
@@ -175,6 +179,13 @@ func (x *Tenant) GetCheckSetup() []string {
 	return nil
 }
 
+func (x *Tenant) GetCheckBatch() uint32 {
+	if x != nil {
+		return x.CheckBatch
+	}
+	return 0
+}
+
 func (x *Tenant) GetAllowHosts() []string {
 	if x != nil {
 		return x.AllowHosts
@@ -185,6 +196,13 @@ func (x *Tenant) GetAllowHosts() []string {
 func (x *Tenant) GetSecrets() []string {
 	if x != nil {
 		return x.Secrets
+	}
+	return nil
+}
+
+func (x *Tenant) GetHiddenKeys() []*HiddenKey {
+	if x != nil {
+		return x.HiddenKeys
 	}
 	return nil
 }
@@ -266,11 +284,75 @@ func (x *Tenant) GetMaxQueuedRuns() uint32 {
 	return 0
 }
 
+// HiddenKey is a secret for which a run gets a placeholder. The proxy puts the value into requests to its hosts.
+type HiddenKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The variable that holds the placeholder.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Listings leave it out.
+	Value string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Each is a name or an address, with an optional :PORT. Setting the key adds them to the tenant's allowed hosts.
+	Hosts         []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HiddenKey) Reset() {
+	*x = HiddenKey{}
+	mi := &file_branchyard_v1_tenant_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HiddenKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HiddenKey) ProtoMessage() {}
+
+func (x *HiddenKey) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_tenant_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HiddenKey.ProtoReflect.Descriptor instead.
+func (*HiddenKey) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_tenant_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HiddenKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HiddenKey) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *HiddenKey) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 var File_branchyard_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\x8e\x06\n" +
+	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xec\x06\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +
@@ -285,10 +367,14 @@ const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\x0erequired_check\x18\n" +
 	" \x03(\tR\rrequiredCheck\x12\x1f\n" +
 	"\vcheck_setup\x18y \x03(\tR\n" +
-	"checkSetup\x12\x1f\n" +
+	"checkSetup\x12 \n" +
+	"\vcheck_batch\x18\xca\x02 \x01(\rR\n" +
+	"checkBatch\x12\x1f\n" +
 	"\vallow_hosts\x18\v \x03(\tR\n" +
 	"allowHosts\x12\x18\n" +
-	"\asecrets\x18\f \x03(\tR\asecrets\x12\x16\n" +
+	"\asecrets\x18\f \x03(\tR\asecrets\x12:\n" +
+	"\vhidden_keys\x18\xce\x04 \x03(\v2\x18.branchyard.v1.HiddenKeyR\n" +
+	"hiddenKeys\x12\x16\n" +
 	"\x06rootfs\x18\r \x01(\tR\x06rootfs\x12\x14\n" +
 	"\x05image\x18x \x01(\tR\x05image\x12!\n" +
 	"\fmemory_bytes\x18\x0e \x01(\x04R\vmemoryBytes\x12#\n" +
@@ -300,7 +386,11 @@ const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\ftoken_hashes\x18\x12 \x03(\fR\vtokenHashes\x12\"\n" +
 	"\rdry_runs_only\x18\x18 \x01(\bR\vdryRunsOnly\x12!\n" +
 	"\fshadowed_for\x18\x19 \x03(\tR\vshadowedFor\x12&\n" +
-	"\x0fmax_queued_runs\x18P \x01(\rR\rmaxQueuedRunsB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
+	"\x0fmax_queued_runs\x18P \x01(\rR\rmaxQueuedRuns\"K\n" +
+	"\tHiddenKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hostsB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
 	file_branchyard_v1_tenant_proto_rawDescOnce sync.Once
@@ -314,16 +404,18 @@ func file_branchyard_v1_tenant_proto_rawDescGZIP() []byte {
 	return file_branchyard_v1_tenant_proto_rawDescData
 }
 
-var file_branchyard_v1_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_branchyard_v1_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_branchyard_v1_tenant_proto_goTypes = []any{
-	(*Tenant)(nil), // 0: branchyard.v1.Tenant
+	(*Tenant)(nil),    // 0: branchyard.v1.Tenant
+	(*HiddenKey)(nil), // 1: branchyard.v1.HiddenKey
 }
 var file_branchyard_v1_tenant_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: branchyard.v1.Tenant.hidden_keys:type_name -> branchyard.v1.HiddenKey
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_tenant_proto_init() }
@@ -337,7 +429,7 @@ func file_branchyard_v1_tenant_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_tenant_proto_rawDesc), len(file_branchyard_v1_tenant_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -195,7 +195,17 @@ func (b *Branch) RefreshTo(ctx context.Context, out io.Writer, arguments ...stri
 // or else a conflict: the branch is then still open, to be repaired and committed again.
 // After an *UnknownOutcomeError it is safe to call Commit again.
 func (b *Branch) Commit(ctx context.Context, message string) (*api.Receipt, *api.BranchConflict, error) {
-	request := &api.CommitRequest{Id: b.ID, Call: NewID(), Message: message, Confirms: true}
+	return b.commit(ctx, &api.CommitRequest{Message: message})
+}
+
+// CommitOrMend is Commit for a caller that can mend a failed check. That leaves the branch open with all of its work,
+// and is a conflict that has only FailedCheck set. The same work failing again ends the run, and so does a sixth failure.
+func (b *Branch) CommitOrMend(ctx context.Context, message string) (*api.Receipt, *api.BranchConflict, error) {
+	return b.commit(ctx, &api.CommitRequest{Message: message, Mends: true})
+}
+
+func (b *Branch) commit(ctx context.Context, request *api.CommitRequest) (*api.Receipt, *api.BranchConflict, error) {
+	request.Id, request.Call, request.Confirms = b.ID, NewID(), true
 	reply, err := settle(ctx, b, service.Commit, request)
 	if request.Heard = reply.GetConflict() != nil; request.Heard {
 		_, _ = settle(ctx, b, service.Commit, request) // at worst the next Commit repeats the conflict

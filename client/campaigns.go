@@ -20,7 +20,7 @@ import (
 // Queue stores a run, which starts when its turn comes. From then on it gets one receipt, whoever fails.
 // It sets spec.Id if that is empty. Errors are as for Run.
 func (c *Client) Queue(ctx context.Context, spec *api.RunSpec) (result *api.RunResult, err error) {
-	if err := c.prepare(spec); err != nil {
+	if err := c.prepare(ctx, spec); err != nil {
 		return nil, err
 	}
 	r := c.starting(spec.Id)

@@ -50,6 +50,7 @@ type Client struct {
 	gateways   []*gateway
 	current    atomic.Int64 // the index of the gateway that calls go to
 	answered   atomic.Bool
+	recent     atomic.Bool // see refuseOldCluster
 	unsettled  unsettled
 	refusals   refusalBudget
 }

@@ -40,7 +40,8 @@ type ExportReport struct {
 
 // ExportDir writes one snapshot's files into a folder, which it creates if need be. It replaces files of the
 // same names and leaves others. No path or link, in the workspace or the folder, can make it write outside.
-// It notes in the user's state folder what it wrote, so that ImportDir undoes no later commit.
+// It notes in the user's state folder what it wrote, and in the cluster that it did, so that ImportDir undoes no later commit.
+// It writes nothing under .git, in any mix of cases, and fails if the folder has a file or a link in a directory's place.
 func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOptions) (*ExportReport, error) {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, err
@@ -64,13 +65,15 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 	if err := cmp.Or(e.writers.Wait(), err); err != nil {
 		return nil, err
 	}
+	var errInCluster error
 	header, from := exported.Header{Cluster: c.unsettled.cluster, Version: e.report.Version, Whole: true}, options.Path
 	if _, oneFile := e.sent.files[from]; oneFile {
 		header.Whole, from = false, exported.Parent(from)
 	} else {
 		exported.Mark(dir, from, header)
+		_, errInCluster = c.exports(ctx, &api.ExportsRequest{Path: api.QuotePath(from), Note: &header.Version})
 	}
-	if err := exported.Record(dir, from, header, e.sent.files); err != nil {
+	if err := cmp.Or(exported.Record(dir, from, header, e.sent.files), errInCluster); err != nil {
 		e.report.Unnoted = err.Error()
 	}
 	return &e.report, nil

@@ -31,6 +31,8 @@ type File struct {
 	Order uint32
 	// Built says that it counts as written by a build tool.
 	Built bool
+	// FillsTarget and DirectoryChanged are as in api.Entry, for a file that is Built.
+	FillsTarget, DirectoryChanged bool
 
 	// unchanged says that the file is as the header's base has it. The import conflicts if it does not stay so.
 	unchanged bool
@@ -39,7 +41,15 @@ type File struct {
 // Import lands any number of files as one commit, which no reader sees half of. Deletions must come before
 // the files that take their place. If a gateway fails, files is iterated again from the start.
 // The result's receipt says whether the import committed.
+//
+// It keeps bytes, names, permissions up to 0777 and symbolic links. It refuses a path that is given twice, or that is under
+// .git. After an export, send only what changed, and give the export's version as the header's base.
 func (c *Client) Import(ctx context.Context, header *api.ImportHeader, files iter.Seq2[File, error]) (result *api.ImportResult, err error) {
+	if header.GetBase() > 0 { // it may have been merged with the workspace, and need a rule's check
+		if err := c.refuseOldCluster(ctx); err != nil {
+			return nil, err
+		}
+	}
 	header = resendable(header)
 	err = c.untilNotLost(ctx, header.Id, func(s service, id string) (*api.Receipt, error) {
 		result, err = tryImport(ctx, s, header, id, files)
@@ -126,6 +136,7 @@ func (s *importSender) sendFile(file File) error {
 	piece := &api.ImportFile{
 		Path: api.QuotePath(file.Path), Delete: file.Delete, Mode: file.Mode, Size: uint64(file.Size),
 		ExpectSha256: file.ExpectSHA256, Merge: file.Merge, Order: file.Order, Built: file.Built,
+		FillsTarget: file.FillsTarget, DirectoryChanged: file.DirectoryChanged,
 	}
 	for offset := int64(0); ; piece = (&api.ImportFile{}) {
 		end := min(offset+batchBytes, file.Size)

@@ -4,26 +4,22 @@ import (
 	"context"
 	"errors"
 
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client/internal/exported"
 )
 
 // noteCopy gives a folder that has no note one of its own, if it is a copy of an export or another user's. It reports whether it did.
 func (c *Client) noteCopy(ctx context.Context, local *tree, history *lineage) (bool, error) {
-	own, hashed := local.paths(), map[string]exported.File{}
 	folder := &exported.Candidate{Folder: local.root.Name(), Dir: local.options.Prefix, Counts: history.has}
-	folder.FileAt = func(name string) (_ exported.File, err error) {
-		if _, done := hashed[name]; !done && own[name] {
-			hashed[name], err = local.fileAt(name)
-		}
-		return hashed[name], err
-	}
 	var files map[string]exported.File
 	var err error
 	header := folder.Mark()
 	if header != nil {
 		files, err = c.filesOfExport(ctx, local, header, history)
 	} else {
-		header, files, err = folder.Likeness()
+		header, files, err = c.guessExport(ctx, local, folder, history)
 	}
 	if header == nil || err != nil {
 		return false, err
@@ -33,16 +29,25 @@ func (c *Client) noteCopy(ctx context.Context, local *tree, history *lineage) (b
 
 // filesOfExport asks the cluster what an export gave. After `retain` or a restore it may not know.
 func (c *Client) filesOfExport(ctx context.Context, local *tree, header *exported.Header, history *lineage) (map[string]exported.File, error) {
-	files := map[string]exported.File{}
 	then, err := c.fingerprintsAt(ctx, local.options.Prefix, header.Version)
 	if history.wasRestoredFrom(header) || errors.Is(err, ErrInvalid) {
+		files := map[string]exported.File{}
 		for name := range local.present {
 			files[name] = exported.Unknown
 		}
 		return files, nil
 	}
-	for name, file := range then {
-		files[name] = file.file()
-	}
-	return files, err
+	return exportedFiles(then), err
+}
+
+// exports notes an export in the cluster, or lists those. A gateway of release 0.5 knows of none.
+func (c *Client) exports(ctx context.Context, request *api.ExportsRequest) ([]*api.Exported, error) {
+	list, err := unary(ctx, c, func(s service, ctx context.Context, request *api.ExportsRequest) (*api.ExportList, error) {
+		list, err := s.Exports(ctx, request)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return nil, nil
+		}
+		return list, err
+	}, request)
+	return list.GetExports(), err
 }

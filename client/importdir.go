@@ -34,6 +34,8 @@ type ImportOptions struct {
 type ImportReport struct {
 	*api.ImportResult
 	Skipped []Skipped
+	// Replaced has the files that a run or someone else had last changed, if nothing showed whether the folder knew of that.
+	Replaced []Replaced
 	// Repeated says that the result is that of an earlier import with the id, and that this one changed nothing.
 	Repeated bool
 	// Outdated says that the conflicts are with commits made since the folder was exported, so trying again cannot help.
@@ -50,7 +52,7 @@ type Skipped struct {
 
 // ImportDir lands a folder's files, permissions and symbolic links as one commit. It follows no link,
 // and sends no file that the workspace already has. If other commits change any of its paths meanwhile,
-// nothing lands, and the report's receipt names them all. For a folder that ExportDir wrote, that goes for every
+// nothing lands, and the report's receipt names them all. For a folder that ExportDir wrote, or a copy of one, that goes for every
 // commit since then, but a path that has not been changed in the folder is only skipped.
 func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOptions) (*ImportReport, error) {
 	root, err := os.OpenRoot(dir)
@@ -87,6 +89,9 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 	report := &ImportReport{ImportResult: result, Skipped: local.skipped, Outdated: len(since.conflicts) > 0}
 	if result.Receipt.GetOutcome() == api.Committed {
 		report.Repeated = result.Receipt.Version <= base
+		if !report.Repeated {
+			report.Replaced = local.replaced(result.Receipt)
+		}
 		if err := since.advance(ctx, c, local, base, result.Receipt.Version); err != nil {
 			report.Unnoted = err.Error()
 		}

@@ -105,7 +105,7 @@ func (c *Client) compareWithExport(ctx context.Context, local *tree, head uint64
 		case theirs:
 			since.agreed[name] = ours
 		case base:
-			local.leave(name, "a commit has changed it since the folder was exported")
+			local.leave(name, "a commit has changed it since the folder was exported, which only --overwrite undoes")
 		default:
 			since.conflicts = append(since.conflicts, api.QuotePath(name))
 		}

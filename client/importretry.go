@@ -73,7 +73,8 @@ func (c *Client) importReserving(
 	var sentAs string
 	err = c.untilNotLost(ctx, "", func(s service, id string) (_ *api.Receipt, err error) {
 		if sentAs != "" { // It may have landed in the run that reserved, or else under id, if it needed a check.
-			if result, err = tryImport(ctx, s, header, sentAs, files); result.GetReceipt().GetReason() == api.ReasonWorkerLost {
+			result, err = tryImport(ctx, s, header, sentAs, files)
+			if reason := result.GetReceipt().GetReason(); reason == api.ReasonWorkerLost || reason == api.ReasonClosed {
 				result, err = tryImport(ctx, s, header, id, files)
 			}
 			return result.GetReceipt(), err

@@ -35,6 +35,8 @@ type tree struct {
 	unchanged atomic.Uint64
 	// left has the workspace paths that the import neither sets nor depends on.
 	left map[string]bool
+	// overwritten has the last commit of each path that the import changes, if nothing shows whether the folder knew of it.
+	overwritten map[string]*lastCommit
 
 	mutex   sync.Mutex
 	dirs    []string

@@ -68,7 +68,7 @@ func (c *Client) NewPipeline(ctx context.Context) (*Pipeline, error) {
 // Go sends a run without waiting, and later calls done exactly once. Done must not block.
 // It sets spec.Id if that is empty; spec must not change until done is called.
 func (p *Pipeline) Go(spec *api.RunSpec, done func(*api.RunResult, error)) {
-	if err := p.client.prepare(spec); err != nil {
+	if err := p.client.prepare(p.ctx, spec); err != nil {
 		done(nil, err)
 		return
 	}

@@ -21,7 +21,7 @@ func (c *Client) Start(ctx context.Context, spec *api.RunSpec) (*api.RunResult, 
 }
 
 func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.RunResult, err error) {
-	if err := c.prepare(request.Spec); err != nil {
+	if err := c.prepare(ctx, request.Spec); err != nil {
 		return nil, err
 	}
 	r := c.starting(request.Spec.Id)
@@ -35,7 +35,7 @@ func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.
 
 // RunAttached is like Run, and hands each frame of output to visit exactly once, as it appears.
 func (c *Client) RunAttached(ctx context.Context, spec *api.RunSpec, visit func(*api.OutputFrame)) (*api.RunResult, error) {
-	if err := c.prepare(spec); err != nil {
+	if err := c.prepare(ctx, spec); err != nil {
 		return nil, err
 	}
 	r, events := c.starting(spec.Id), &eventReader{visit: visit}
@@ -76,12 +76,15 @@ func (e *eventReader) read(event *api.RunEvent) error {
 	return nil
 }
 
-func (c *Client) prepare(spec *api.RunSpec) error {
+func (c *Client) prepare(ctx context.Context, spec *api.RunSpec) error {
 	if spec.Id == "" {
 		spec.Id = NewID()
 	}
 	if err := limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if oldClusterMisreads(spec) {
+		return c.refuseOldCluster(ctx)
 	}
 	return nil
 }

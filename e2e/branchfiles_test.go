@@ -74,7 +74,10 @@ func TestABranchsFilesAreExactAndRecorded(t *testing.T) {
 	c, random, ctx := up(t, twoWorkers...), storyRandom(t), t.Context()
 	c.ok("tenant", "set", "default", "--secret", "KEY="+secret)
 	rival := c.client(nil)
-	lossy := c.client(func(options *client.Options) { options.Addresses = []string{cuttingProxy(t, options.Addresses[0])} })
+	lossy := c.client(func(options *client.Options) {
+		options.Addresses = []string{cuttingProxy(t, options.Addresses[0])}
+		options.Patience = patience // few connections last for a large reply, and which do is chance
+	})
 	content := func() string {
 		data := make([]byte, pick(random, 0, 1, 100, 5000, 300_000, 1_500_000))
 		_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32())}).Read(data)

@@ -23,7 +23,8 @@ func TestNoCacheChangesAChecksVerdict(t *testing.T) {
 	c.sh("touch /cache/poison extra")
 	c.sh("echo >>notes")
 
-	ended(t, slow.commit(1), api.Aborted, api.ReasonCheckFailed)
+	slow.failsACheck()
+	ended(t, slow.commit(1, "--mend"), api.Aborted, api.ReasonCheckFailed)
 	for _, script := range []string{"echo broken >header", "rm a.src", "echo 'touch /cache/poison; false' >extra"} {
 		ended(t, c.run(script), api.Aborted, api.ReasonCheckFailed)
 	}

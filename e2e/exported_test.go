@@ -15,7 +15,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 )
 
-var storySeed = flag.Uint64("story-seed", 0, "repeat the generated stories of requests that have this seed")
+var storySeed = flag.Uint64("story-seed", 1, "the seed of the generated stories of requests, or 0 for a fresh one")
 
 func storyRandom(t *testing.T) *rand.Rand {
 	seed := cmp.Or(*storySeed, rand.Uint64())

@@ -15,7 +15,7 @@ func upSmall(t *testing.T) *cluster {
 
 // gitPrelude starts each of gitCases, in an empty folder and with a new cluster. The repository r has the files a and b.
 const gitPrelude = `
-export HOME=$PWD XDG_CONFIG_HOME=$PWD/xdg GIT_CONFIG_GLOBAL=$PWD/config GIT_CONFIG_NOSYSTEM=1
+export HOME=$PWD XDG_CONFIG_HOME=$PWD/xdg GIT_CONFIG_GLOBAL=$PWD/config GIT_CONFIG_NOSYSTEM=1 GORACE=atexit_sleep_ms=0
 git config --global init.defaultBranch main; git config --global protocol.file.allow always
 land() { by run -- sh -ec "$1"; }
 r() { git -C r "$@"; }

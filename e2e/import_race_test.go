@@ -111,3 +111,23 @@ func TestAnImportMeetsWhatLandedBeforeItsFork(t *testing.T) {
 		}
 	}
 }
+
+// A checked import runs on a worker, so the run with which it reserved ends unused.
+func TestACheckedImportThatTriesAgainLosesNoWorker(t *testing.T) {
+	c := upSmall(t)
+	c.ok("tenant", "set", "red", "--required-check", "true")
+	cluster, tries := c.library(), 0
+	result, err := cluster.ImportPlanned(t.Context(), client.ImportOptions{Tenant: "red"}, func() (*api.ImportHeader, iter.Seq2[client.File, error], error) {
+		base, err := cluster.Head(t.Context())
+		if tries++; tries == 1 {
+			c.put("hot", "rival")
+		}
+		return &api.ImportHeader{Tenant: "red", Base: &base}, func(yield func(client.File, error) bool) { yield(client.File{Path: "hot"}, nil) }, err
+	})
+	if err != nil || result.Receipt.Outcome != api.Committed || tries != 2 {
+		t.Fatalf("after %d tries: %v, %v", tries, result, err)
+	}
+	if runs := c.ok("runs", "--json"); strings.Contains(runs, api.ReasonWorkerLost) || !strings.Contains(runs, `"closed"`) {
+		t.Errorf("the runs ended as %s", runs)
+	}
+}

@@ -52,6 +52,15 @@ func (b openBranch) commit(code int, flags ...string) *api.Receipt {
 	return decode[*api.Receipt](b.t, b.exits(code, append([]string{"branch", "commit", "--json", b.id}, flags...)...).stdout)
 }
 
+// failsACheck asks to commit or mend, and expects to be given a failed check with nothing dropped.
+func (b openBranch) failsACheck() {
+	b.t.Helper()
+	conflict := decode[*api.BranchConflict](b.t, b.exits(7, "branch", "commit", "--mend", "--json", b.id).stdout)
+	if conflict.FailedCheck == nil || conflict.Restarted || len(conflict.Stale) > 0 {
+		b.t.Fatalf("got %v, want a failed check", conflict)
+	}
+}
+
 // loses asks to commit, and expects to be told of these stale paths.
 func (b openBranch) loses(paths ...string) *api.BranchConflict {
 	b.t.Helper()

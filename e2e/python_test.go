@@ -81,6 +81,8 @@ first = c.start('cat > "$NAME"; branchyard counter add n 5; branchyard context p
 assert first.committed and first.version == c.head() and c.start("false", id="first").wait() == first
 assert (c.read('"q'), c.counter("n"), c.counter("n", at=0), c.context("k")) == (b"\xff", 5, 0, b"v")
 assert raises(ClusterError, c.read, '"q', at=0).code == raises(ClusterError, c.read, "\udcff").code == "not_found"
+assert c.start("mkdir d; head -c 17M /dev/zero > d/large; : > d/empty").wait().committed and (len(c.read("d/large")), c.read("d/empty")) == (17 << 20, b"")
+assert raises(ClusterError, c.read, "d").code == "invalid_argument"
 failed = c.start(["sh", "-c", "exit 3"]).wait()
 assert (failed.outcome, failed.exit_code, failed.version) == ("aborted", 3, None)
 assert c.start("sleep 600", timeout=0.1).wait().reason == "time_limit"

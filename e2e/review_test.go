@@ -52,7 +52,7 @@ func TestOutputAndKeptChangesCountUntilRetainFreesThem(t *testing.T) {
 	if !refused("keeper") || !refused("printer") {
 		t.Fatal("a tenant over its quota was let in")
 	}
-	receipt := c.ok("receipt", "keeper", "--json")
+	whole := c.receipt("keeper")
 
 	c.ok("retain", "1")
 	for range 3 {
@@ -64,7 +64,17 @@ func TestOutputAndKeptChangesCountUntilRetainFreesThem(t *testing.T) {
 	})
 	contains(t, c.exits(1, "apply", "keeper").stderr, "its changes are gone")
 	contains(t, c.exits(1, "diff", "keeper").stderr, "older than the history")
-	c.prints(receipt, "receipt", "keeper", "--json")
+	var left *api.Receipt
+	eventually(t, "the receipt is abridged", func() bool {
+		left = c.receipt("keeper")
+		return left.Abridged
+	})
+	if want := (&api.Receipt{
+		Id: whole.Id, Tenant: whole.Tenant, Outcome: whole.Outcome, Reason: whole.Reason, Fork: whole.Fork, Attempts: whole.Attempts,
+		ChangesKept: whole.ChangesKept, DryRun: whole.DryRun, Abridged: true, Summary: "…", Detail: left.Detail,
+	}); !left.EqualVT(want) {
+		t.Errorf("the receipt was %v, and is now %v", whole, left)
+	}
 	c.ok("verify")
 }
 

@@ -180,9 +180,13 @@ cluster, request = Cluster.from_environment(), {"tenant": {"name": "red", "requi
 	for _, node := range []string{"store-1", "sequencer-1", "gateway-1", "worker-1"} {
 		if node == "worker-1" {
 			c.python(prelude + `raises(ClusterError, cluster.call, "SetTenant", request)`)
+			for _, queues := range []string{"--queue=false", "--queue"} {
+				contains(t, c.try("run", queues, "--mend", "--repair", "true", "--", "true").stderr, "until every node has")
+			}
 		}
 		c.ok("node", "stop", node)
 		c.ok("node", "start", node)
 	}
 	c.python(prelude + `assert cluster.call("SetTenant", request)["checkSetup"] == ["true"]`)
+	eventually(t, "a run may ask to mend", func() bool { return c.try("run", "--mend", "--repair", "true", "--", "true").code == 0 })
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -56,13 +57,14 @@ func TestAWorkerThatWasGivenUpCommitsNothingOldAndServesAgain(t *testing.T) {
 			pid = node.PID
 		}
 	}
+	worker, _ := os.FindProcess(pid) // which always succeeds, and holds a pidfd
 	signal := func(signal syscall.Signal) {
-		if err := syscall.Kill(pid, signal); err != nil {
+		if err := worker.Signal(signal); err != nil {
 			t.Fatal(err)
 		}
 	}
 	signal(syscall.SIGSTOP)
-	defer signal(syscall.SIGCONT)
+	defer func() { _ = worker.Signal(syscall.SIGCONT) }() // it has exited, unless the test failed
 	ended(t, c.receipt("lost"), api.Killed, api.ReasonWorkerLost)
 	signal(syscall.SIGCONT)
 

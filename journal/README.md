@@ -9,11 +9,18 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [two-hundred-and-fifty-workers](two-hundred-and-fifty-workers.md) | What broke at the full size, and what mended it? |
 | [five-times-the-size](five-times-the-size.md) | What broke on separate machines at one, five and ten times that size? |
 | [a-run-on-separate-machines](a-run-on-separate-machines.md) | What does a run cost there, and what does the loss of a zone? |
+| [repair-and-the-feed](repair-and-the-feed.md) | How do many stores catch up from one follower, without slowing commits? |
+| [room-under-p99](room-under-p99.md) | How many commits may optional holds park? |
+| [a-cheaper-mark](a-cheaper-mark.md) | What keeps commit p99 over 100 ms at 60,000 runs a second? |
+| [the-leaders-memory](the-leaders-memory.md) | What do allocation, the collector and page tables cost the leader? |
 | [forty-thousand-a-second](forty-thousand-a-second.md) | What stands between today and ten times the brief, on 1,000 workers? |
 | [one-account](one-account.md) | Can one number for each tenant order its starts and set its weight? |
+| [what-is-left-of-shares](what-is-left-of-shares.md) | Why are windows still short in a crowd, with wide commits, after a lost zone and among unlike backlogs? |
+| [onsets-and-stored-backlogs](onsets-and-stored-backlogs.md) | What kept a flood short after a lost zone, and does a CPU quota cure unlike backlogs? |
 | [overload](overload.md) | Where does a backlog wait, so that overload ends when its cause does? |
 | [an-overloaded-worker](an-overloaded-worker.md) | What keeps a backlog from filling workers and the leader? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |
+| [checks-by-package](checks-by-package.md) | How can a Go check repeat only what its change can reach? |
 | [checked-runs-measured](checked-runs-measured.md) | How fast do checked runs land, beside a merge queue of plain git? |
 | [quick-ci](quick-ci.md) | How do all the tests fit in 20 minutes? |
 | [baseline](baseline.md) | How fast was the first version that was right? |
@@ -53,6 +60,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [handing-over-a-branch](handing-over-a-branch.md) | How does an open branch move, so that no failure of the move costs its work? |
 | [reading-and-writing-a-branch](reading-and-writing-a-branch.md) | How does a caller get an open branch's exact bytes, when output is masked? |
 | [an-id-has-a-kind](an-id-has-a-kind.md) | Which requests may an earlier run's receipt answer? |
+| [a-continuous-archive](a-continuous-archive.md) | How does a cluster survive the loss of its region, with its versions and receipts? |
 | [a-history-has-an-id](a-history-has-an-id.md) | How does a client learn that its saved version is from before a restore? |
 | [importing-an-exported-folder](importing-an-exported-folder.md) | How does an import tell edits from files that commits have left behind? |
 | [calls](calls.md) | How do nodes call each other? |
@@ -71,6 +79,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | **Storage** | |
 | [bodies-in-segments](bodies-in-segments.md) | Where do file bodies go? |
 | [store-reads](store-reads.md) | How are lookups kept off the disk? |
+| [hot-things](hot-things.md) | How do a large directory, a hot merged file and a popular file's change cost no more in a larger cluster? |
 | [store-cpu](store-cpu.md) | What can a store leave undone for each commit, and what if it is too slow? |
 | [rewrites-as-deltas](rewrites-as-deltas.md) | Must a small change to a file stage all of it? |
 | [machines-and-zones](machines-and-zones.md) | Which stores hold a shard, so that losing a machine or a zone loses nothing? |
@@ -83,6 +92,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [losing-a-zone](losing-a-zone.md) | What does the loss of a zone cost, and what keeps repair from crowding out commits? |
 | [many-stores](many-stores.md) | Why does a run cost more with more stores? |
 | [freeing-space](freeing-space.md) | Which space was never given back, or taken twice? |
+| [questions-and-history](questions-and-history.md) | How do lists, `verify` and a rebuild cost no more as history grows? |
+| [below-the-horizon](below-the-horizon.md) | What stays under `retain`, and how do replicas that free at different times agree? |
 | [rebuilding-a-shard](rebuilding-a-shard.md) | How does a replica copy a peer while commits flow? |
 | [queued-runs](queued-runs.md) | How is a run killed before it is accepted? |
 | [what-grows](what-grows.md) | What grew faster than its job? |
@@ -91,12 +102,18 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
 | [searches-as-reads](searches-as-reads.md) | How can an agent search the tree without having read all of it? |
 | [checks-on-what-lands](checks-on-what-lands.md) | On which files does a check run, and what if only its reads go stale? |
-| [the-train](the-train.md) | How do runs whose checks meet avoid wasting them? When does a check count that ran on top of others' changes, and how would batches work? |
+| [the-train](the-train.md) | How do runs whose checks meet avoid wasting them? When does a check count that ran on top of others' changes? |
+| [batches](batches.md) | How do several runs share one check, land together, and find the bad one among them? |
+| [searching a batch](searching-a-batch.md) | Why are batches slow when some changes are bad? |
+| [naming suspects](naming-suspects.md) | Can a failed batch say who broke it? |
+| [searches in a batch](searches-in-a-batch.md) | Can an agent that has searched land in a batch? |
+| [mending-a-failed-check](mending-a-failed-check.md) | How does a failed check go back to the agent, and how does a receipt split its time at no cost to other runs? |
 | [watching-a-check](watching-a-check.md) | How does a worker see that a check met a limit, and what does that cost? |
 | [undoing-once](undoing-once.md) | How does an `apply` or a `revert` take effect only once? |
 | [restarting-lost-runs](restarting-lost-runs.md) | How does a run outlive its worker, with one receipt? |
 | [open-branches](open-branches.md) | How is a run driven from outside? |
 | [mailboxes](mailboxes.md) | Whose is a mailbox's name, and how does an agent wait without conflicts? |
+| [hidden-keys](hidden-keys.md) | How can an agent use a key that it cannot read? |
 | [real-coding-agents](real-coding-agents.md) | What made Claude Code and Codex read the whole tree? |
 | **Shares** | |
 | [a-queue-for-each-resource](a-queue-for-each-resource.md) | What does a worker need to keep shares, finish runs in order, and not run out of memory? |
@@ -124,7 +141,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [sandboxes-that-redo-nothing](sandboxes-that-redo-nothing.md) | What can a sandbox keep from one command to the next? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
 | [scratch-volumes](scratch-volumes.md) | How does the kernel enforce a limit on temporary files that are on disk? |
-| [scratch-automount](scratch-automount.md) | How does a run that writes no temporary file avoid the cost of a volume? |
+| [scratch-automount](scratch-automount.md) | How does a run that writes no temporary file avoid the cost of a volume? *Superseded by cold-workers* |
+| [cold-workers](cold-workers.md) | What limits a worker that must make a thousand sandboxes at once? |
 | [an-ordinary-container](an-ordinary-container.md) | Where do temporary files go, how does a sandbox show its limits, and who is killed for memory? |
 | [images](images.md) | Where does a cluster keep OCI images, and do real projects work in them? |
 | [held-files](held-files.md) | What does a program that has a file open see once a refresh has replaced it? |
@@ -135,11 +153,14 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [what-is-scratch](what-is-scratch.md) | How is a moved file told from its backup? |
 | [order-of-files](order-of-files.md) | How do renames, dates, refreshes and snapshots keep the order that `make` needs? |
+| [folders-and-make](folders-and-make.md) | How does `make` get a folder's time, and how is a source that it rewrote told from a target? |
 | [outputs-and-sources](outputs-and-sources.md) | How is every mistake in file times made an extra rebuild? |
 | [file-times](file-times.md) | How does other content get another time, with nobody waiting for a clock? |
 | [caches-for-checks](caches-for-checks.md) | How does a check build warm without trusting a cache, and how is a cache trimmed under live runs? |
 | [cold-checks](cold-checks.md) | Why does a check start cold, and what may agents share? *It supersedes much of the entries before and after it* |
 | [warm-checks](warm-checks.md) | How can a check be warm, and give the cold verdict? |
+| [warm-in-other-languages](warm-in-other-languages.md) | What does a warm check cost in TypeScript and Python, and which worker should make it? |
+| [sharing-vets-facts](sharing-vets-facts.md) | How can an agent's `go test` skip vetting the standard library? |
 | [go-cache-program](go-cache-program.md) | How do agents share Go's cache, but not packages that were built from other headers? |
 | [what-runs-share](what-runs-share.md) | Which caches can runs share without changing what another lands, and which outlast a power cut? |
 | [review-of-tests-changed-since-0.5](review-of-tests-changed-since-0.5.md) | Is the successor of each changed test as strict? |
@@ -161,6 +182,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [ambiguous-diffs](ambiguous-diffs.md) | What if a change has more than one diff? |
 | [projects-and-large-reverts](projects-and-large-reverts.md) | How are a manifest and its lockfile judged without a tool's reads, and how does a large revert land? |
 | [git-import-as-a-merge](git-import-as-a-merge.md) | How do pull requests land in any order? |
+| [a-mirror-has-no-state](a-mirror-has-no-state.md) | How do a git host and the workspace stay equal through kills, twins and forced pushes? |
+| [a-team-tries-it](a-team-tries-it.md) | Do mirrors, hidden keys and the TypeScript client work together, from the manual alone? |
 | [equal-changes-in-an-import](equal-changes-in-an-import.md) | When are equal changes on both sides one, and when two? |
 | [guarding-the-imported-history](guarding-the-imported-history.md) | Who may change the history that git shows in runs, and what keeps it whole? |
 | **Checks** | |
@@ -189,7 +212,11 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
 | [independent-check](independent-check.md) | What did a check that was written apart from the system find? |
 | [final-check-of-0.4](final-check-of-0.4.md) | Do the promises hold with the new features in the load, while zones fail? |
+| [final-check-of-0.6](final-check-of-0.6.md) | Do they hold with trains, overload and the archive? |
+| [last-checks](last-checks.md) | Do old data, a rolling upgrade from 0.5 and the README work for someone who wrote none of them? |
+| [each-feature-beside-0.5](each-feature-beside-0.5.md) | Is any feature slower than in 0.5, through the command line or a client? |
 | [review-of-changed-tests](review-of-changed-tests.md) | Which tests had been loosened or deleted, and was that right? |
 | [first-day-trial](first-day-trial.md) | Do 50 slow coding agents land on a real repository? |
 | [dashboard](dashboard.md) | How does the dashboard stay current, advise a rule and know a share? What does a time mean in `--since`? |
+| [three-clients](three-clients.md) | How do the Go, Python and TypeScript clients keep the same rules? |
 | [unheard-replies](unheard-replies.md) | When does a reply to an agent count as heard? |

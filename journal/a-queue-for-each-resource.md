@@ -143,7 +143,7 @@ The codemod over 100 packages then took 33.8 s at once, 31.0 s four at a time, a
 | resource | how it is shared |
 | --- | --- |
 | CPU | By weight. A tenant is charged for its agents, and for the reads and commits that they cause. One that has had less than its share goes first. So does one that uses little of the whole cluster, however much it uses of this worker |
-| commits | By [cost](../docs/ledger.md#cost). While the stores or the sequencers answer slowly, finished attempts wait their turn at the worker. One that holds reservations does not |
+| commits | By [cost](../docs/tenants.md#cost). While the stores or the sequencers answer slowly, finished attempts wait their turn at the worker. One that holds reservations does not |
 | starts | By the reads and calls that a tenant's runs cause. They wait only while the cluster answers slowly |
 | sandboxes | Any tenant may fill `--slots`. One then starts [beyond that](../docs/limits.md#on-one-worker) if it holds less than its part, or gets less CPU or fewer commits for its weight than another tenant |
 | memory | A run starts when there is room for what its tenant's runs have lately needed. See [sandbox.md](../docs/sandbox.md#limits) |
@@ -156,3 +156,14 @@ The codemod over 100 packages then took 33.8 s at once, 31.0 s four at a time, a
 - **`--max-bytes`** counts each receipt's bytes past 4 KiB.
 
 A gateway still reads a request that is past one of its tenant's [limits](../docs/limits.md#at-a-gateway), in case it repeats a run that was accepted. With 2,000 such calls open, or 50,000 such repeats, the answer is `unavailable`.
+
+A tenant that is being refused gets one new run in for each that ends. Time lost to an election or a stall does not count toward a refusal. A receipt's `levelled_us` is the part of `parked_us` for which its commit was held to land evenly.
+
+These metrics show where runs wait:
+
+| gauge | meaning |
+| --- | --- |
+| `branchyard_worker_unadmitted_runs` | runs in the queues |
+| `branchyard_worker_window_seats` | how many runs may be starting at once, and how many committing. If it is small, the stores or the sequencers are the limit |
+| `branchyard_worker_seats_taken_ratio` | how much of that is in use. At 1 or more, runs wait to start or to commit |
+| `branchyard_worker_queued_commits` | finished attempts that wait to commit |

@@ -19,4 +19,4 @@ Three things could have waited on a paused process for ever.
 - **The socket.** Calls take turns, and a process that is paused in the middle of a large one would keep its turn. So the packer keeps the turn.
 - **An open branch's supervisor,** which a move and a commit give orders to. Those take turns with the pause.
 
-The pause lasts until the snapshot is stored, which is longer than it needs to. A snapshot that keeps no folder outside the workspace pauses nothing.
+The pause lasts until the snapshot is stored, which is longer than it needs to. A snapshot that keeps no folder outside the workspace pauses nothing, unless a program has [written through a mapping](bugs/snapshot-misses-a-mapped-write.md).

@@ -80,6 +80,20 @@ Commit 4c6ff92 and b275c58 ran alternately, three times each, on an otherwise id
 
 No difference is larger than the scatter. The quietest runs put the worker 16% higher with `process` agents. The leader's pipeline cannot show at this rate.
 
+## Beside release 0.3
+
+    branchyard up --workers 6
+    branchyard bench tidewater --scale 0.175 --duration 30s --drain 3s --seed $RANDOM --agents process   # or mount
+
+That is 700 runs a second on one machine. Each cell has three trials, which alternated between the versions. CPU is in ms for a landed run, retries included.
+
+| | the four roles' CPU | the agents' | commit p99, ms | short windows of 201 |
+| --- | --- | --- | --- | --- |
+| `process` | 7.5, 8.1, 7.4 | 8.5, 8.8, 8.3 | 17, 17, 18 | 0, 0, 0 |
+| the same in release 0.3 | 11.1, 9.6, 10.4 | 11.3, 9.0, 9.7 | 43, 12, 12 | 112, 0, 0 |
+| `mount` | 14.2, 16.1, 14.4 | 11.9, 15.0, 13.1 | 20, 36, 26 | 0, 37, 0 |
+| the same in release 0.3 | 15.4, 16.2, 16.3 | 14.0, 14.8, 14.4 | 70, 96, 60 | 0, 177, 11 |
+
 ## An earlier run, role by role
 
 These are of release 0.2 or earlier, on one virtual AMD EPYC with 32 cores.

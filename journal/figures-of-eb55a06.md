@@ -106,7 +106,7 @@ An idle agent takes 2.0 MB, by the growth of a worker's memory cgroup.
 | the same, 400 offered | 390 | 110 |
 | the same, 240 offered | 177, and falling behind | 170 |
 
-The commands are in [benchmarks.md](../docs/benchmarks.md#scenarios). A turn at a file with no rule costs one call and one synced append.
+The commands were `bench hot-files --agents inline --hot-only`, with `--variant both --rate 4800` for merged edits, and `--variant none --rate 240 --think 0 --repair 0.1` for no rule. A turn at a file with no rule costs one call and one synced append.
 
 ## As things grow
 
@@ -136,7 +136,7 @@ files a second). Six later imports, each into a new cluster, took 13 to 17 s.
 
 Over 1.4 million commits of `commit-path --concurrency 64` with `retain 10000`, in 320 s, the log levelled off at 510 to 580 MiB on disk. A sequencer stayed
 at 240 MiB of memory, a worker at 1.1 GiB, and a store at 660 to 820 MiB, with 1.2 to 1.9 GiB on disk. Receipts are kept for good. If two of a shard's three
-replicas apply too slowly, [new runs are refused](../docs/storage.md#slow-stores) before the log has grown by 1 GiB.
+replicas apply too slowly, [new runs are refused](../docs/tenants.md#backpressure) before the log has grown by 1 GiB.
 
 ## Recovery
 

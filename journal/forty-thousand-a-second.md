@@ -165,7 +165,23 @@ Parked commits were released in bursts after the cut, which suggests that holder
 
 ## The third trial with sandboxes
 
-[The manual](../docs/performance.md#landing-agent-runs) has the cluster and the rates, of 6f877e46. The second trial had landed 39,329 a second before its cut and 27,983 at its end.
+[The manual](../docs/performance.md#landing-agent-runs) has the command. The trial was of 6f877e46, after `init --shards 252 --slots 700`. Its agent was a [small build](../cmd/scripted-agent/build.sh) of the benchmark's own, which saves 3 ms of CPU a run.
+The machines' traffic passed through tunnels that used their own cores.
+
+| role | nodes | cores | busy |
+| --- | ---: | ---: | --- |
+| workers | 1,008 | 1,152 | 54% |
+| stores | 42 | 210 | 43% |
+| gateways | 27 | 108 | 44% |
+| sequencers | 3 | 24 | the followers 22%. The leader's figures were lost with its zone |
+
+At second 300, the leader's zone was destroyed. These rates are six times those of one load machine.
+
+| | seconds 30 to 300 | the next 15 s | the next 45 | the last 240 |
+| --- | ---: | ---: | ---: | ---: |
+| landed a second | 39,700 | 35,100 | 41,600 | 32,400 |
+
+The second trial had landed 39,329 a second before its cut and 27,983 at its end.
 
 **Latency was worse than in the second trial,** whose median second had a commit p99 of 175 ms and an added wait of 219. Here the best 15 s had 151 and 140 ms, and the median 590 and 1,100.
 We cannot say why: we destroyed the leader's machine before fetching its figures. Nothing had been done about its collector.
@@ -190,3 +206,15 @@ Copied shards could instead catch up from a replica, or the log could be kept al
 The checker replayed 23,444,583 commits and compared 20,455,238 files. It found no wrong read, file or order, and no refused run that had landed.
 Of 23,889,251 runs that ought to land, 236,096 were refused, 154,787 reached their time limit, 53,784 were killed when the drain ended, and one got no receipt in time. None failed for memory or ended `worker_lost`.
 It reported short shares, the worst at 75%, and interruptions that the listed faults do not explain.
+
+## What would break first
+
+These are the limits that trials at scale 10 came nearest to.
+
+1. **The sequencers.** The leader's one deciding thread has 25 µs for each run at that rate, and takes 9 under the driver. A failover stops commits for 0.4 s, and its backlog grows with that thread's load.
+2. **The workers.** A run took 15 ms of their machines' CPU. Each worker had 4.5 GiB of memory, which nearly ran out under the backlog. A sandbox takes 8 open files,
+   so a worker that may open 20,000 holds about 2,000 runs.
+3. **One hot merged file.** A typed call on sorted `key=value` lines [gets just its line](hot-things.md#a-hot-merged-file). For any other use, each worker reads the file whole once, and then needs every edit.
+4. **The hottest files.** Reservations park 0.3% of commits [in the load model](room-under-p99.md), of the 1% that a p99 allows.
+5. **The stores.** A run's lookups grow with their number: about two with 3 stores, and eleven with 36.
+6. **The table of changed keys,** at [16 million](../docs/limits.md#commits).

@@ -27,3 +27,8 @@ A worker of 0.4 would take a run before looking at it, so an offer names no atte
 
 A branch is paused, and answers no call, for the whole transfer, and the first worker must live until its end. On four cores, fourteen branches with 100 MB of changes each left a worker of 2 GB in 7 s.
 An open branch's commit that runs a check or `--repair` first copies its scratch to the worker's disk. That was not measured.
+
+## When a branch waits or stays
+
+The next worker needs a free sandbox, memory and the branch's image. If the move fails the processes go on, unless they had to be killed: to free memory or process ids, or because the branch was waiting for a reserved file.
+A branch that is running its checks or `--repair`, or waits for its next attempt, moves only after that. One that has restarted and has no new changes moves to no worker of 0.5.

@@ -45,7 +45,7 @@ We guessed that `retain` could collect an old file's bytes, and that a move must
 
 ## What is left
 
-In an open branch or a run from a snapshot, a lock stays on the old inode, so a second program can lock the new one. The report says so, even where its summary leaves the diff out, as the generator showed that it must. A thread with a descriptor table of its own is not scanned, so its lock can split untold (from reading).
+In an open branch or a run from a snapshot, a lock stays on the old inode, so a second program can lock the new one. The report says so, even where its summary leaves the diff out, as the generator showed that it must.
 
 ## The generator
 

@@ -30,4 +30,29 @@ A copy of the folder, or another user's import of it, has no note, and [undid co
 
 Both are used, and the folder then gets a note of its own. Likeness is a guess: a fresh clone of the same project can be taken for a copy. That costs a listed skip or a conflict, which `--overwrite` ends, and no commit.
 
-**Not covered.** A copy that has lost the attribute, and that is imported by another user or machine, is mostly rewritten, or is only a part of an export. Nothing tells it from any other folder.
+## Copies with no mark
+
+Another user's `cp -r` or archive has only its content to go by.
+
+| rule | result |
+| --- | --- |
+| refuse to replace any file that a run changed last, on paper | ends the ordinary way to correct a run's work |
+| refuse any earlier content, on paper | an edit that goes back in one's own folder is refused, as is a script that resets the workspace from its source |
+| earlier content that the workspace had before the folder was made | built first. It [broke scripts](bugs/new-folder-is-taken-for-a-copy.md) that reset files from a new folder, in clusters where nothing was ever exported. Searching each path's history also took 2.6 to 5.8 s for 1,000 edits, and 0.45 to 0.49 s once it sampled them, against 0.13 to 0.31 s without |
+| note each export in a commit, on paper | an export would move the head, which scripts compare |
+| note it in the leader's memory, on paper | a restart would change what an import does |
+| **note it in the log, with no version** | a folder can be a copy only of an export that is older than it |
+
+The sequencers keep the directory, version and time of the last 1,024 exports, and the tenant with the most loses its oldest. An import compares the folder with up to six of them, chosen by the newest file that it shares with the head.
+
+Likeness alone, to a note or to one of those, proved too little: a pipeline that builds a new folder each time is like the last export, and its second change to a file was a conflict.
+So the folder must also have most of the export's names in its directories, and show that it has missed a commit:
+
+- it has a file as the export had it, which a commit has changed since;
+- or it differs in a file that was committed after the folder was made, which compares two clocks;
+- or, for the user's own export, it differs in a file that a run has changed since.
+
+If going back is all that the folder would do, or it would undo an import that came before the folder, that may be meant. The file is then a conflict and is not skipped, so a script fails sooner than land a part.
+
+**What cannot be known.** A copy into an older folder looks like a checkout whose files git has rewritten: dating a folder by its oldest file refused one, in `TestImportsAgreeWithGitMerge`. A few files of an export look like a folder that was put together by hand. A copy made after a commit, whose only stale file was edited too, looks like a correction.
+Exports by 0.5, before a restore, or of a version that `retain` has freed, leave nothing or little to compare with. Those imports land whole, as in 0.5, and list each file that they replace, if a run or another tenant or author changed it last.

@@ -9,7 +9,7 @@ virtual one that other work often overloaded. They shared its kernel, clock and 
 
 ## The check of `b8dae17`
 
-This one is not independent: the model that wrote the last fixes ran it. [guarantees.md](../docs/guarantees.md#results) has the audit's four trials.
+This one is not independent: the model that wrote the last fixes ran it. [guarantees.md](../docs/guarantees.md#the-audit) has the audit's four trials.
 
 | check | result |
 | --- | --- |

@@ -85,12 +85,16 @@ On one machine with real sandboxes, seeds 60001 to 60003 for 45 s landed every r
 
 [The manual](../docs/reservations.md) has the rules that a user can notice. These decide the rest.
 
+- **Early holds.** After one loss, a run holds each path when it comes to it if it read a hundred paths or more. It holds all that it reads and writes if it read them at once, and eight times as many as the commit that it lost to.
+  So does a run that lost to a tenant that loses far less often than its own, and on a saturated cluster one whose commit is large for a tenant with no backlog.
+- **Runs that refresh or repair.** Before its fifth attempt such a run holds no reads, and its turn at a file that it lost lasts half a second. If it has kept up by refreshing, even its fifth attempt holds only its writes.
+  A commit that overrides its holds does not abort it. While it waits to repair, it keeps its sandbox and its slot.
 - **Merged files.** Before the sixth attempt, a hold on a file under a [rule](../docs/merging.md) covers only the lines or entries at stake,
   for typed calls and for rewrites in the mount. A run that depends on the whole file holds the whole file.
 - **Late writes.** A file that a run first touched after its longest pause is locked only when the next attempt comes to it. So a counter
   that is updated after a minute of thinking is held for milliseconds. That needs a snapshot that can advance, so it does not apply after an edit to a merged file.
 - **Slow attempts.** On a busy cluster, a run that has outlasted all but 1.5% of others holds what it has read, and so does a fourth attempt. These holds give way
-  to larger and earlier writers. Once 0.6% of all commits are parked, writers ignore these holds, except for those of a fourth attempt. No writer waits over a minute for them, and a run that keeps its work takes none.
+  to larger and earlier writers. Once [0.3% of all commits](room-under-p99.md) are parked, writers ignore these holds, except past 0.9% for those of a fourth attempt. No writer waits over a minute for them, and a run that keeps its work takes none.
 - **Hung runs.** Those holds lapse when the attempt is twice as old as a slow one, and on a busy cluster so does the turn at a file of a run that has never reached its end.
   Such a run's fourth attempt is not stopped early, so a run that hangs meets its time limit before it would reserve.
 - **Tenants that wait alike.** If two tenants wait about as long, and the holder's is not ahead of its share, only a holder that used `--reserve` gives way for the other's share.
@@ -107,5 +111,28 @@ Those who wait take turns like this:
   including any time for which those are parked themselves.
 - A writer that has to run again and misses its turn waits for the next batch as well. If all its writes are late, it thinks while that batch does, and then waits in its sandbox.
   A run with a hundred or more late writes does so from its first abort.
+- Once younger runs have overtaken a waiter five times, they can reserve none of its files before it. That lapses while it waits mostly for one holder, which may be hung.
+- In a deadlock, one waiter is let past. A holder is aborted only if a commit then changes what it holds. The cluster picks the holder with the fewest aborts for that.
+- A sixth attempt starts even if its worker has no slot left.
+
+### When a holder gives way
+
+A holder must give way in these cases:
+
+- It would push another tenant below its share. A small tenant, or one with a wide commit, [can still fall short](../docs/guarantees.md#4-fair-shares).
+- Its tenant is paused, and it parks another tenant's commit.
+- It used `--reserve`, and it has parked several of another tenant's commits for a second. Those must be at least a sixth of what that tenant asks for, and it must be losing its share to others.
+  On an otherwise idle cluster, this applies only to a holder of a directory or over 64 files that parks 20 commits. Any other goes on until it is overdue, and is then only aborted.
+
+A holder that must give way is aborted, and runs again. It is killed instead, with the reason `fairness`, if it is on its sixth attempt or used `--reserve` for a directory or over 64 files.
+It keeps its log and figures, if its worker can store them within a second. A sixth attempt keeps its turn at a file that the waiting runs rewrite too, until it is overdue.
+
+The cluster cannot see whether an agent is thinking or hung, so it compares an attempt with the run's own past.
+An attempt is *overdue* once it has lasted 10 s, and twice as long as all the rest of the run, waits included.
+
+An overdue holder is aborted if another tenant has 20 commits held up and has stopped landing. An overdue sixth attempt is killed, but only if that tenant is also losing its share to the holder's, or has landed nothing for 10 s.
+
+A tenant *floods* another if it has over a second of runs waiting, and four times as long a backlog as the other.
+Its holders are also aborted once they would park over 0.9% of the other's commits. So a flood falls short of its share if all its runs reserve files that others write.
 - After an attempt has waited for a message, the next takes each hold only as it comes to it, so that it cannot park the sender.
 - In a deadlock one waiter is let past. So are those that wait in their sandboxes for a holder which has had none for 20 s. A holder is aborted only if a commit then changes what it holds, and that falls on the holder with the fewest aborts.

@@ -27,6 +27,24 @@ The first half is in `findScratch`, which every commit, diff, search and snapsho
 The edits are kept as dropped writes. As ordinary changes, an `apply` would have landed the fix in the copy and reported success.
 They were first kept under the tree's paths, and a repair then had to write the copy. A work tree's now have the workspace's own.
 
+## Outside the workspace
+
+Agents also run `git worktree add /tmp/x`, both to work and to experiment. The same judge reads such a tree through the sandbox's root, as the agent exits or submits.
+It looks only if `.git/worktrees` exists or the sandbox's git has cloned the workspace, so other runs pay two lookups in memory. It then searches `/tmp` and `$HOME`, since git's list misses a tree that `mv` has moved.
+
+| rule, judged on paper | verdict |
+| --- | --- |
+| any edit aborts, as inside | fails a run that tried a probe there and made its fix in the workspace |
+| any edit to a file that the workspace leaves alone | the same, since a probe is seldom in the file that is fixed |
+| only if no file lands | a run that committed its fix there and wrote a note in the workspace would succeed |
+| **if no file lands, or the edits were committed and none of their files lands** | chosen. A commit shows that the edit was meant |
+
+A tester then found [two aborts that saved nothing](bugs/tree-in-tmp-aborts-a-run.md), and had `/dev/shm` searched too.
+
+**Left so on purpose.** The manual has always called these folders scratch, so the search is a net and no promise. An edit that was never committed there, in a run that changes some file in the workspace, is taken for an experiment and only named in the output.
+A commit that was only a trial, such as a revert to compare with, does abort: nothing tells it from a fix, and the abort keeps the work.
+`/cache` is shared and can be huge, and a copy that `cp` or `/usr/bin/git` made leaves no trace to start from, so every run would pay for a search. A snapshot has `/tmp` only if asked to.
+
 ## What failed
 
 The first version read the trunk through the repository that git uses. Loading a directory there can record a read, and a sealed branch holds such a call until its verdict, so an open branch's commit hung. The generator's sixth seed found it. `gitrepo.Peek` loads directories apart.

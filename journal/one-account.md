@@ -78,10 +78,7 @@ Behind the slow cluster of the problem, 40 tenants now land all 32 runs a second
 
 ## What is left
 
-- **Several unlike backlogs.** A tenant that computes late, or lands few commits, gets 75 to 94% of its CPU and is then owed commits too. A tenant's first sleepers are not booked, since nothing has ended to say what they compute.
-- **Small shares in a crowd** still scatter under 80% now and then, mostly in the first seconds or after a lull. More credit would cover a lull, but 0.8 s fails the test of a tenant that wakes everywhere.
-- **A lost worker** needed no rule of its own in its one trial. What bounds sandboxes then was not traced, and a lost zone was not tried.
-- **Any trace that is judged without capacities** can fail by the guess, as the sleepers' row did. Only `noisy-tenant` measures them.
+[A later entry](what-is-left-of-shares.md) traces the short windows that remained. Any trace that is judged without capacities can fail by the guess, as the sleepers' row did.
 
 ## On 32 cores
 

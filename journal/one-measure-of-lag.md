@@ -143,7 +143,7 @@ has a few finished commits held, to land when it falls behind. None waits over 5
     branchyard bench noisy-tenant --variant V --duration 16s --rate 900 --agents inline
 
 Five quiet tenants of weights 1 to 8, and one of weight 4 that floods at ten times its share. The cluster and the client ran on 6 cores of a very busy
-virtual machine, once for each cell, on versions a few commits apart. A cell has the [worst window](../docs/benchmarks.md#fair-shares) of any tenant, and the worst quiet tenant's commit p99.
+virtual machine, once for each cell, on versions a few commits apart. A cell has the [worst window](../internal/bench/fairness/doc.go) of any tenant, and the worst quiet tenant's commit p99.
 No quiet tenant was refused.
 
 | the flood wastes | process agents | inline agents |

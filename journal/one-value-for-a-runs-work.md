@@ -34,6 +34,6 @@ A run that reads one file and commits makes 106 allocations on the toy cluster, 
 
 - **One list of reports, with a cursor for each program.** A refresh's items are numbered for the agent, and a repair's are not, and the two interleave. So each cursor would need a filter too. It was not built.
 - **One phase in place of six flags.** From reading, they are not states of one thing: an agent may have refreshed and then be repaired by a command, and a reply may go unread in any of them. It was not built.
-- **The branch's own fields** are covered by the generator, and not by reflection. [One bug](bugs/move-counts-an-old-read-as-heard.md) lay between those and package `openbranch`, which the generator does not run.
+- **The branch's own fields** must each be named in `save_fields_test.go`, which compares the numbers and sizes of those that a move carries. Their content is left to the generator. [One bug](bugs/move-counts-an-old-read-as-heard.md) lay between those and package `openbranch`, which the generator does not run.
 
 A branch that moves back to a worker of 0.5 [loses no work](bugs/move-to-0.5-loses-what-it-cannot-carry.md), but its typed edits and counts are carried as that release carried them.

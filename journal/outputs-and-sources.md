@@ -98,6 +98,5 @@ A store of 0.5 drops an age, and `verify` would find its rows different for good
 
 ## What is left
 
-- **A source that only `make` rewrites,** if a rival rebuilds its output with no edit by hand, or if the agent commits after the refresh without building: [the bug](bugs/source-that-make-rewrites-stays-old.md).
-- **A committed folder as a target:** [the bug](bugs/folder-target-is-never-rebuilt.md).
+- Folders as targets, and sources that only `make` rewrites, have [their own entry](folders-and-make.md).
 - An output that was imported or built by hand has no mark until `make` writes it, and behaves as after `git pull`.

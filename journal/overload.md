@@ -55,7 +55,45 @@ It now uses the client's defaults. Two things followed for the checker.
 
 The first tester's case, on two cores that the load shares, passes: of a capacity of 1,312, it landed 923 to 1,267 a second in the overload. That was measured before the worker had one queue.
 
-**The rate is about met. The wait is missed:** new runs start at once after 5 s, but the cluster stays full while the backlog drains. About 100 ms is the queue for the cores. The leader also holds 30% of their commits to [level shares](levelling.md).
-Two things to try next: hold only stored runs' commits while a tenant has those, and keep inline runs from the queue to a part of the queue for the cluster.
+**That missed the wait.** New runs started at once after 5 s, but the cluster stayed full while the backlog drained, and the leader held 30% of their commits.
 
-A kill of one id does not find a stream's run in the second for which it waits to be stored. `kill --tenant` does.
+## A backlog that gives way
+
+| change | median added wait after the overload |
+| --- | --- |
+| before, in the model; on eight cores | 170 to 680 ms; 324 to 543 ms, against 112 before it |
+| a prompt run's commit is never held, and stored runs fill only a tick of starts | 140 to 240 ms; 108 to 129 ms, against 61 |
+| also holding them back by the cores' bookings | no change, so not kept |
+| they fill only the time of a sample and a half, which is kept | 105 to 170 ms became 40 to 70, on a model of one larger worker |
+
+They give way only while new runs keep coming, so a burst alone drains through the whole queue. The drain's rate did not fall on real processes.
+
+`bench overload` in full, on eight cores of a busy machine with process agents, one trial each. The capacity was given as 450 a second, and saturated trials there landed 440 to 505.
+
+| | landed a second meanwhile | median added wait: before, and from 15 s after | as before from |
+| --- | ---: | --- | ---: |
+| twice | 476 | 47 ms; 96 to 132 ms | 5 s |
+| five times | 443 | 37 ms; 70 to 123 ms | 15 s |
+
+`TestAnOverloadEndsWhenItsCauseDoes` judges both figures in the model.
+
+## On idle cores
+
+`bench overload` then ran on eight idle cores, with the capacity given as 400 a second. **Every trial missed the promise of shares,** and violated nothing else.
+
+| | landed a second meanwhile | recovered in | short windows |
+| --- | ---: | ---: | ---: |
+| twice | 494 | 15 s | 62 of 1,182 |
+| five times | 520 | 5 s | 27 of 1,192 |
+| five times, another seed | 560 | 0 s | 13 of 1,200 |
+
+## What a backlog costs
+
+Forty tenants' queues made some 1,500 small calls a second, each at its own time, and saturated trials landed 5.5 to 7% less than 0.5. They now share a beat, so the transport sends them together.
+Gateways use 1.5 to 1.7 times the CPU of 0.5 for a commit, where they used 1.8, and sequencers 1.1 times, where they used 1.25.
+In two alternating pairs of `tidewater --agents mount` at about twice the capacity, 251 and 293 landed a second, and with 0.5, 251 and 295. Workers had become cheaper meanwhile, so not all of that is this change's.
+
+## Tests of the move
+
+A second model, which wrote none of the code, offered 9,000 runs to two cores. It killed each gateway twice and then both, paused each, paused and killed tenants, and killed every node at once.
+Every run got one receipt, and none landed twice.

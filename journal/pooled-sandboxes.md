@@ -68,11 +68,11 @@ The tests of the sandbox, the mount and the cgroups also pass on Debian's Linux 
 
 | | |
 | --- | --- |
-| process ids | one for its init, which `ps` shows as `branchyard-launcher` or `branchyard-init`, one for a thread of the kernel's once it uses `/tmp` or `$HOME`, and one for each of the program's threads |
+| process ids | one for its init, which `ps` shows as `branchyard-launcher` or `branchyard-init`, one for a thread of the kernel's if it has a volume, and one for each of the program's threads |
 | open files | 9 of the worker's, or 6 while it is idle. A worker lowers `--slots` to about an eleventh of its limit on open files, and logs that |
 | reuse | a sandbox serves one tenant, one command after another, for up to ten minutes. One is not kept if its network was used, if a program called `sendmsg` or `fallocate` (or the worker cannot tell, as under WSL), if a message queue, semaphore or System V segment is left in it, or if over 4,096 names were looked up in the workspace's top folder. Its scratch space is made again only after a command has changed it |
 | the mount | a sandbox keeps one FUSE file system, whose root is emptied for each command. Committed files that a command has read stay in the kernel's cache for later ones, up to 32,768 files and 1 GiB. Each command's reads are still recorded. `mount` shows `/workspace` twice |
-| scratch space | a loop device, once a program uses `/tmp` or `$HOME`. Looking there for a missing file is no use. Opening any path with `O_PATH` (as `cp` does) or `openat2` counts as one, and so does binding a Unix socket or watching a path. Before Linux 6.5, or without FUSE, every sandbox has a device. It passes to a later sandbox. The kernel logs each mount of a new one, and `mount` shows `/tmp` twice |
+| scratch space | a loop device, from the start or [from the first use](cold-workers.md) of `/tmp` or `$HOME`. It passes to a later sandbox. The kernel logs each mount of a new one, and `mount` shows `/tmp` twice |
 | the pool | a worker keeps up to 256 idle sandboxes, or enough for one and a half times its recent peak, and up to three times with many tenants. That allowance halves in about 17 s |
 | memory | once it has made a sandbox, a worker holds a copy of the binary in memory, about 50 MB |
 | system files | one that is replaced on the machine, such as the linker's cache, may stay as it was in sandboxes for ten minutes |

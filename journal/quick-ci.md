@@ -21,4 +21,20 @@ The binary is built once, before the stages, so that the end-to-end tests find i
 
 A case names its lane and length in its own header, so that no central list can go stale.
 
-**What is left.** The cores are half idle for two minutes while `sharemodel` ends, which takes 500 s under the race detector.
+The cores were then half idle for two minutes while `sharemodel` ended, which took 500 s under the race detector. It has one goroutine, so all but one of its tests now run with the simulation, unchanged.
+
+With the archive, the mirror and the clients, a whole run then took 19 min 57 s.
+
+## Cases that fail now and then
+
+Two whole runs then each failed in one case, which had assumed an order or a time. A run has some 1,200 cases, so each must fail far less often than repeats can show.
+
+| tried | found |
+| --- | --- |
+| the busy lane, 11 to 30 at a time on 11 cores | one failure in some 3,600 runs, which was [a real fault](bugs/stuck-copies-stall-the-last-stores.md) |
+| reading the cases that are new, or that sleep or set a short limit | 32 in which the script had from 1 to 30 s to act while an agent or a check slept, or that waited for a fixed time |
+| repeating the suspects beside that lane | two of the quiet lane. The train's failover case failed 3 times in 12, because the checks made ahead ended during the election and left no waiter to see. Another missed its 15 s 4 times in 6 |
+
+Such an agent now waits at [a gate](../faults/lib/gate.sh), which the script opens. A file in `/cache` would not do, since a check has a cache of its own, and a run that writes the file needs a slot.
+Each changed case was run on old releases before and after, and ended the same. Where the fault needs time to pass, the sleep stays beside the gate.
+One guess was wrong: `paused-tenant-blocks-batch` could not lose its sleep, because a run locks a file late only if its longest pause came before it.

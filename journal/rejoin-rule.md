@@ -62,7 +62,7 @@ The same story in the simulated world loses the entry without that, and keeps it
 
 `go test ./internal/check/rejoinspec -voters 5 -v` visits every state of a model of the rule: two terms, one restart with any earlier disk,
 up to five voters (13.6 million states). It also shows a story that ends badly for each part of the rule left out. The model
-has no membership changes; the [simulation](../docs/simulation.md) has.
+has no membership changes; the [simulation](simulation.md) has.
 
 ## The timers of elections
 
@@ -70,10 +70,17 @@ has no membership changes; the [simulation](../docs/simulation.md) has.
 | --- | --- |
 | heartbeat | 50 ms |
 | silence after which a follower will vote for another | 300 ms |
-| silence after which it asks for votes | 350 to 550 ms |
+| silence after which it asks for votes | 350 ms, and 40 more for each voter whose name sorts earlier. It was 350 to 550 at random: see [the trial](a-cheaper-mark.md#the-failover) |
+| the last two, if the leader's machine refuses connections | 200 ms less |
 | after an election that chose nobody | 100 to 300 ms, doubling with each failed term |
 | a leader with no majority steps down | 1 to 2 s |
 | a leader busy with one huge call keeps its followers quiet for up to | 10 s |
 | a leader whose disk is stuck hands over | 2 s |
 
 A long message that is arriving from the leader counts as hearing from it. A deposed leader votes while it rebuilds its state, and stands for election only afterwards.
+
+The long silence is for telling a dead leader from a slow one, and a refused connection tells that at once. Under `fleet -rate 3000 -cores 2 -duration 10s -warm-up 5s -kill-at 7s -repair-at 0`,
+the slowest thousandth of the commits around a kill took 471, 484, 654, 660 and 787 ms without the shorter timers, and 244, 277, 402, 407 and 532 with them. The two ran side by side on a busy machine.
+That helps when the process crashes or is killed. A machine that is destroyed or cut off refuses nothing, so the loss of a zone gains nothing.
+Nor did a leader with a heap of 1 GB, in three trials at 20,000 runs a second: its followers gave it up after the usual 300 ms. We take it that Linux frees a killed process's memory before it closes its sockets.
+There, a new leader served 0.3 to 0.45 s after the process had gone, and the slowest thousandth of commits took 0.66 to 0.79 s, since the backlog drains meanwhile.

@@ -43,5 +43,7 @@ Seven were killed, by the second fault in a row that struck them. Of 300 simulat
    While the run goes well, the gateway waits at its worker and costs the leader nothing.
 3. That worker's acceptance gives the run a new serial. Attempts and staged bodies are named by serial, so the lost ones stay garbage.
 
+The receipt counts the lost attempt in `attempts`, and names the `lost_worker`. If the leader had heard that the worker got SIGTERM, the attempt counts in `interruptions`.
+
 An open branch that [moves](../docs/open-branches.md#faults) is not restarted. The leader logs its new worker, and it keeps its serial, attempt and reservations.
 The old worker then closes the move's number. That either finds it fenced, or rules out a late acceptance.

@@ -1,6 +1,6 @@
 # A volume only at the first use
 
-This was removed, since it [made `bind` fail](bugs/bind-fails-with-eintr.md). Release 0.4 has it.
+This was removed, since it [made `bind` fail](bugs/bind-fails-with-eintr.md). Release 0.4 has it, and [another design](cold-workers.md) followed.
 
 With [a volume for every sandbox](scratch-volumes.md), pools grew slowly. On 12 machines with 8 workers each, at 42 runs a second a worker, a pool took 40 s to reach 220 sandboxes, and runs waited 2.5 s at the median.
 Every creator waited for one mutex around the loop device. Finding a device, mounting it and reading `/proc/meminfo` each take longer the more devices a machine has.

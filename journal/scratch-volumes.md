@@ -63,4 +63,5 @@ Writing the two folders into the image, in place of `mkdir`, then took 5 to 20% 
 
 - One tenant's runs may fill two thirds of the disk's room with scratch files. Past that, the largest is killed.
 - If they use up four fifths of the room in `/cache`, the one that [holds the most](bugs/innocent-run-killed-for-space.md) is killed.
+- To find who keeps deleted files in `/cache`, sandboxes are then paused for a moment. A cache that no run is using is trimmed instead.
 - After `/cache` is trimmed, live runs keep the old one. Such a run is killed if that passes both four times the limit and 16 GiB, or passes the limit on a disk with under 2 GiB free.

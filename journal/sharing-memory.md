@@ -38,6 +38,9 @@ Tenants that have ended no run there for five minutes start theirs one at a time
 While all of a tenant's runs sleep and have stopped growing, the next may be the small one that they wait for. It gets an [extra turn](../docs/tenants.md#shares) if they leave room within 85%. Above 70%, only the newest does.
 If they all wait for messages, the newest starts even beyond 85%, provided that its command line differs from theirs.
 
+A run that is started early like that, and outgrows what was free, has its attempt dropped and counted in `interruptions`, and waits for its turn. That happens once at most, and never to an open branch or a run with `--reserve` or fewer attempts.
+Idle sandboxes and the worker's caches shrink before any run is killed.
+
 Runs can still outgrow the worker, if they start small or each takes a fifth of it, and their tenant has ended no large ones there lately. Memory is short once tenants hold eight times what is still free, under that limit or on the machine. The tenant that holds the most for its weight then loses its largest run: `killed`, reason `memory_limit`. Scratch files in memory and what its branches hold in the worker count; file caches do not. A lone tenant can hold about three quarters of the machine.
 
 The worker looks every 10 ms while memory is nearly short, and the kernel keeps a tenant that is over its share from the last sixteenth.

@@ -31,5 +31,5 @@ a worker of 0.4 had to be kept out, so all of them gave way to one number: the o
   Its `restore` would drop them too, so such a backup has format 2. A backup from before the last restart keeps format 1, and is the way back.
 - **A set-up for checks waits for the upgrade,** since a worker of 0.5 would run the check without it.
 
-Given up: the client asked a cluster for its images before any request that 0.3 would have misread. A general check would cost each command a round trip,
-so only `backup` and `rotate certificates`, which ask anyway, refuse an older cluster. Gateways of 0.4 and later refuse a field that they do not know.
+The client asks a cluster for its images before its first request that 0.3 would misread. That was given up for a time, and a run then [landed without its check](bugs/older-cluster-ignores-fields.md).
+A general check would cost each command a round trip, so a plain run still goes to such a cluster, which runs it as asked. Gateways of 0.4 and later refuse a field that they do not know.

@@ -73,4 +73,6 @@ On a quieter machine, with `--duration 5s`, and with the cluster and the load pi
 | 16 | 16,759, 19,061, 19,673 | 27 to 33 | 0.73 |
 | 32 | 18,020, 21,249, 22,606 | 26 to 33 | 0.88 |
 
+![Commits a second against cores](../docs/images/throughput-by-cores.svg)
+
 Up to 16 cores, CPU is the limit and the rate grows with it. On 32, the default cluster with its 1,024 agents keeps only about 19 busy. More agents or nodes were not tried there.

@@ -119,7 +119,7 @@ Each is planted from the simulator's side of the real code's ports, and must be 
 
 ## Every fault and check
 
-[The manual](../docs/simulation.md) has the outline.
+[The package's comment](../internal/check/sim/doc.go) has the outline.
 
 | real code | replaced by the simulator |
 | --- | --- |

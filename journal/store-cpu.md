@@ -102,7 +102,7 @@ flushes. Then they go to Pebble in order. A read that needs one of them sooner m
 | --- | --- |
 | one replica of a shard | reads avoid it, and staging needs only the others. It catches up from the log, or copies a peer |
 | all but one | the same, but the log cannot be trimmed. Once they have lost 512 MiB of ground, the tenant that commits most for its weight is refused with `store_lag`. Others follow in that order, and at 1 GiB all |
-| every replica | runs that read the shard wait, and so do new runs whose ids it holds. With many stores those are few, since three stores [seldom share](../docs/ledger.md#shards) more than one shard. Each run starts by asking a store whether its id has a receipt. A store says no at most 256 times for each stretch of the log that it applies, and not at all while it is over 1 MiB of its own part behind. After a start it does not answer that question until it has caught up, and put up to 260,000 rows in its cache |
+| every replica | runs that read the shard wait, and so do new runs whose ids it holds. With many stores those are few, since three stores [seldom share](../internal/sequencer/placement/placement.go) more than one shard. Each run starts by asking a store whether its id has a receipt. A store says no at most 256 times for each stretch of the log that it applies, and not at all while it is over 1 MiB of its own part behind. After a start it does not answer that question until it has caught up, and put up to 260,000 rows in its cache |
 
 Ground is counted from the closest that a store has been since it started or came back, or since the last election. So nothing is
 refused only because a replica is down, or has come back and is copying or catching up. While one is down, one slow replica counts as "all but one".

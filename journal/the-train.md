@@ -55,7 +55,7 @@ So a check that has settled now leaves a partial pass, and that seed takes 178.
 ### Never stuck
 
 One rule covers a hung check, a worker with no sandbox left, a parked commit and any cycle through messages or reservations: **a turn lapses** once it has read nothing new for three times as long as recent turns took,
-and at least 10 s (20 s with no history). Its check goes on and may land, but nobody waits for it. A run that is slow by nature gets twice its own last turn. A lost worker's runs drop out with its lease.
+and at least 10 s (20 s with no history), or once it has lasted ten times that. Its check goes on and may land, but nobody waits for it. A run that is slow by nature gets twice its own last turn. A lost worker's runs drop out with its lease.
 
 A run with reservations waits like any other, since rivals for its file would only queue behind it. It goes at once if it has the token, or if another tenant or a run in the train waits for it.
 So promise 5 rests on the reservations as before, and the train makes no other tenant wait for longer.
@@ -84,7 +84,7 @@ These were reasoned about, and not built.
 Turns land one run for each check's length among runs that all meet, as a serial merge queue does. So a run that has started, and lacks the turn, checks at once on top of those ahead.
 
 1. Before any check, a run sends the leader its *cargo*: the files that it would land, up to 256 KiB. Only started runs do, so the window bounds the memory. The leader passes cargoes to those behind.
-2. The worker makes a check's branch as usual, writes the cargoes on it, and runs the set-up and the check under an observation (package `seen`). That branch never commits, and holds nothing. The worker keeps the record, the writes and the verdict, and gives up its slot.
+2. The leader rebases their edits. The worker makes a branch with the cargoes and then its own changes, and runs the set-up and the check under an observation (package `seen`). That branch never commits, and holds nothing. The worker keeps the record, the writes and the verdict, and gives up its slot.
 3. At its turn it makes the real check's branch, with no sandbox, and asks whether the record holds there. That records the reads. If it holds, and the settings are the same, the verdict stands and the writes are made again. If not, the check runs for real.
 
 **The invariant:** a verdict counts only on a branch that commits and is shown to have all that the check saw. So a cargo may be lost, stale or wrong, and the ledger is unchanged.
@@ -124,6 +124,9 @@ A real `go test` with a set-up step is made ahead too: of five rivals in `golang
 
 Narrowing the window only once for each bad change, and not for each check that it fails, took 135 to 148 s in the model with a fifth bad. That cost 411 to 469 checks, so it was dropped.
 
+Two more were played later, with 60 changes, a check by package and 32 cores, and dropped. Leaving the window alone when a failed check [names only runs ahead of it](naming-suspects.md) took 11 s in place of 12.
+A first window of 16 or 32 on top of that took 10 s, but on four cores up to 139 checks in place of 82.
+
 ### Options that were not taken
 
 | option | why not |
@@ -143,21 +146,10 @@ On the branch that is ahead, `HEAD` has the cargoes too, so `git diff origin/mai
 
 Smaller gaps:
 
-- A cargo has a merged file as its own run left it, and the edits are not merged again. A check that reads a file which two of the runs edit therefore misses, until the window closes. Send the `pb.Edit`, and merge it as `catchUp` does.
 - A run with several checks is not made ahead, and nor is one that has lost a check's reads.
 - All of a check's writes are made again at its turn, scratch included, which is serial. For `node_modules`, only what `Seal` would commit is needed.
 - A search that the runtime declines, such as `find -printf`, makes the record partial, though the real tool then answers through the mount.
 - After a failover the order of the started runs is lost, and their results may miss.
 - Admission alone decides whether there are cores for a check that is made ahead. On cores that one check fills, going ahead gains nothing, and costs CPU when changes fail.
 
-### Batches: the design, not built
-
-`--check-batch N` is the same train, in which only some started runs check.
-
-1. **Plan.** A started run that lacks the turn is told to *ride*, and not to check, if another run that meets it is already in the line and fewer than N - 1 riders are directly ahead. It sends its cargo and waits.
-   The next run checks ahead as it does today, on top of the riders' cargoes. So a lone run waits for nobody, and the window counts checks and not runs. The head of the train rides too, if others wait.
-2. **Halving.** When a batch's check fails, and its basis ahead of the batch has landed, the leader tells the rider in the middle to check, and spoils those behind it. A run fails only on a check of its own change alone, as today. N then shrinks and grows as the window does.
-3. **Landing** is the only part that needs the ledger. Each rider submits its own commit with a mark that names the batch, and a digest of its cargo. The leader holds those calls. The last run replays its record on the head plus the cargoes, and submits the check's reads with the riders' digests.
-   In one step, the leader validates every agent's reads in order, and the check's reads against the head before the batch. It compares the digests with the mutations, and logs consecutive versions in one Raft entry, each receipt naming the last as the one that was checked. Any failure lands none.
-4. That step needs a trial validation that changes no state, so riders whose agents read each other's changes, or that edit one merged file, must end a batch. So must a check with writes that land, a holder of reservations, and a parked commit.
-   `verify` must learn that a batch's check reads are as of the version before it. Every sequencer and worker must be past 0.5 before the flag is accepted, since 0.5 would land a rider unchecked.
+[Batches](batches.md) build on all of this.

@@ -49,6 +49,6 @@ It does so in the documented order with each command line, in an order that mixe
 | kinds of ids | they are read from summaries, so 18 requests that 0.5 had answered got the same exit codes again |
 | `branch read` and `write` | an old worker says that there is no command to start, and changes nothing |
 | a tenant's checked import | an old gateway refuses it, and an old worker runs the check |
-| a rule's check on a deletion | an old worker or gateway lands the deletion without it, as 0.5 promised |
+| a rule's check on a deletion | a new leader [forbids it](bugs/old-worker-skips-a-deletions-check.md) to an old worker or gateway |
 | a history's id | an old gateway fails `head`, and ignores `--in-history`. So clients are upgraded last |
 | turns at checks | an old leader gives every turn at once, and old workers take none. Commits are validated either way |

@@ -55,4 +55,4 @@ The row for Go is from before [each check vetted the project itself](bugs/setup-
 Once each check vetted the project's own packages, three more pairs gave 2.0 to 2.7: 18.7 to 19.4 against 7.3 to 9.3.
 Go on the disk also repeats the results of tests that did not change, which a check never does. Python was not measured.
 
-Not built: sending checks to workers that are warm, and a faster `go test` for agents. The worker's own work of comparing and copying is not charged to the run.
+Built later: [sending checks to workers that are warm](warm-in-other-languages.md#which-worker), and [a faster `go test` for agents](sharing-vets-facts.md). The worker's own work of comparing and copying is not charged to the run.

@@ -79,7 +79,7 @@ With 100,000 in `BenchmarkRelease`, moving the list's shorter side took the CPU 
 
 ## Results on fresh seeds
 
-[performance.md](../docs/performance.md#agents-that-last-minutes) has those of coding agents. At scale 1, one run of 3.1 million needed the token in 16 hours.
+[Holding by age](holding-by-age.md#results-on-fresh-seeds) has those of coding agents. At scale 1, one run of 3.1 million needed the token in 16 hours.
 With `drift`, the backlog by quarter was 334, 384, 385, 386 on one seed and 328, 397, 404, 396 on another. That of the busiest projects still rose on the second: 49, 59, 74, 77.
 
 | p99 of added wait, s | 0.3 | now |

@@ -1,6 +1,10 @@
 # An image for every kind of node. The build's context is a folder that holds the static binary:
+#   CGO_ENABLED=0 go build -o bin/ ./cmd/branchyard
 #   docker build -t branchyard -f packaging/Dockerfile bin
-# Agents use the programs under the base's /usr. This one has git, Python and a C compiler.
+# To start a worker:
+#   docker run -d --privileged --network host --memory 16g --stop-timeout 660 -e BRANCHYARD_JOIN_TOKEN \
+#       branchyard serve --join g1:7431,g2:7431 --data /var/lib/branchyard/node
+# Agents use the programs under the base's /usr, so choose it with --build-arg BASE=IMAGE. This one has git, Python and a C compiler.
 ARG BASE=python:3.13-bookworm
 FROM $BASE
 COPY branchyard /usr/local/bin/branchyard

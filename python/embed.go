@@ -3,7 +3,7 @@ package python
 
 import "embed"
 
-// Sources has the one folder "branchyard".
+// Sources has the folder "branchyard", and the two modules through which pip shares its downloads.
 //
-//go:embed branchyard/*.py branchyard/py.typed
+//go:embed branchyard/*.py branchyard/py.typed sitecustomize.py _branchyard_pip.py
 var Sources embed.FS

@@ -87,6 +87,8 @@ const (
 	BranchyardReadProcedure = "/branchyard.v1.Branchyard/Read"
 	// BranchyardExportProcedure is the fully-qualified name of the Branchyard's Export RPC.
 	BranchyardExportProcedure = "/branchyard.v1.Branchyard/Export"
+	// BranchyardExportsProcedure is the fully-qualified name of the Branchyard's Exports RPC.
+	BranchyardExportsProcedure = "/branchyard.v1.Branchyard/Exports"
 	// BranchyardImportProcedure is the fully-qualified name of the Branchyard's Import RPC.
 	BranchyardImportProcedure = "/branchyard.v1.Branchyard/Import"
 	// BranchyardLogProcedure is the fully-qualified name of the Branchyard's Log RPC.
@@ -157,8 +159,18 @@ const (
 	// BranchyardRestoreSnapshotProcedure is the fully-qualified name of the Branchyard's
 	// RestoreSnapshot RPC.
 	BranchyardRestoreSnapshotProcedure = "/branchyard.v1.Branchyard/RestoreSnapshot"
+	// BranchyardNoteArchiveProcedure is the fully-qualified name of the Branchyard's NoteArchive RPC.
+	BranchyardNoteArchiveProcedure = "/branchyard.v1.Branchyard/NoteArchive"
+	// BranchyardReadArchiveLogProcedure is the fully-qualified name of the Branchyard's ReadArchiveLog
+	// RPC.
+	BranchyardReadArchiveLogProcedure = "/branchyard.v1.Branchyard/ReadArchiveLog"
+	// BranchyardReadArchivePageProcedure is the fully-qualified name of the Branchyard's
+	// ReadArchivePage RPC.
+	BranchyardReadArchivePageProcedure = "/branchyard.v1.Branchyard/ReadArchivePage"
 	// BranchyardVerifyProcedure is the fully-qualified name of the Branchyard's Verify RPC.
 	BranchyardVerifyProcedure = "/branchyard.v1.Branchyard/Verify"
+	// BranchyardVerifySinceProcedure is the fully-qualified name of the Branchyard's VerifySince RPC.
+	BranchyardVerifySinceProcedure = "/branchyard.v1.Branchyard/VerifySince"
 )
 
 // BranchyardClient is a client for the branchyard.v1.Branchyard service.
@@ -199,6 +211,7 @@ type BranchyardClient interface {
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
 	Read(context.Context, *api.PathRequest) (*api.File, error)
 	Export(context.Context, *api.ExportRequest) (*connect.ServerStreamForClient[api.FileBatch], error)
+	Exports(context.Context, *api.ExportsRequest) (*api.ExportList, error)
 	// Import lands any number of files as one commit. The first message carries the header.
 	Import(context.Context) (*connect.ClientStreamForClientSimple[api.ImportRequest, api.ImportResult], error)
 	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
@@ -239,7 +252,13 @@ type BranchyardClient interface {
 	// BackUpSnapshots sends each snapshot's parts in turn. Only the last part has fields other than the data.
 	BackUpSnapshots(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.SnapshotPart], error)
 	RestoreSnapshot(context.Context) (*connect.ClientStreamForClientSimple[api.SnapshotPart, api.Empty], error)
+	// NoteArchive answers with the cluster's position.
+	NoteArchive(context.Context, *api.ArchiveNote) (*connect.ServerStreamForClient[api.ArchiveRecords], error)
+	ReadArchiveLog(context.Context, *api.ArchiveLogRequest) (*connect.ServerStreamForClient[api.ArchiveRecords], error)
+	ReadArchivePage(context.Context, *api.ArchivePageRequest) (*connect.ServerStreamForClient[api.ArchiveRecords], error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
+	// VerifySince proves only what came after a version that was proved before.
+	VerifySince(context.Context, *api.VerifySinceRequest) (*api.VerifyReport, error)
 }
 
 // NewBranchyardClient constructs a client for the branchyard.v1.Branchyard service. By default, it
@@ -395,6 +414,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+BranchyardExportProcedure,
 			connect.WithSchema(branchyardMethods.ByName("Export")),
+			connect.WithClientOptions(opts...),
+		),
+		exports: connect.NewClient[api.ExportsRequest, api.ExportList](
+			httpClient,
+			baseURL+BranchyardExportsProcedure,
+			connect.WithSchema(branchyardMethods.ByName("Exports")),
 			connect.WithClientOptions(opts...),
 		),
 		_import: connect.NewClient[api.ImportRequest, api.ImportResult](
@@ -595,10 +620,34 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("RestoreSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		noteArchive: connect.NewClient[api.ArchiveNote, api.ArchiveRecords](
+			httpClient,
+			baseURL+BranchyardNoteArchiveProcedure,
+			connect.WithSchema(branchyardMethods.ByName("NoteArchive")),
+			connect.WithClientOptions(opts...),
+		),
+		readArchiveLog: connect.NewClient[api.ArchiveLogRequest, api.ArchiveRecords](
+			httpClient,
+			baseURL+BranchyardReadArchiveLogProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ReadArchiveLog")),
+			connect.WithClientOptions(opts...),
+		),
+		readArchivePage: connect.NewClient[api.ArchivePageRequest, api.ArchiveRecords](
+			httpClient,
+			baseURL+BranchyardReadArchivePageProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ReadArchivePage")),
+			connect.WithClientOptions(opts...),
+		),
 		verify: connect.NewClient[api.Empty, api.VerifyReport](
 			httpClient,
 			baseURL+BranchyardVerifyProcedure,
 			connect.WithSchema(branchyardMethods.ByName("Verify")),
+			connect.WithClientOptions(opts...),
+		),
+		verifySince: connect.NewClient[api.VerifySinceRequest, api.VerifyReport](
+			httpClient,
+			baseURL+BranchyardVerifySinceProcedure,
+			connect.WithSchema(branchyardMethods.ByName("VerifySince")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -630,6 +679,7 @@ type branchyardClient struct {
 	list             *connect.Client[api.PathRequest, api.Listing]
 	read             *connect.Client[api.PathRequest, api.File]
 	export           *connect.Client[api.ExportRequest, api.FileBatch]
+	exports          *connect.Client[api.ExportsRequest, api.ExportList]
 	_import          *connect.Client[api.ImportRequest, api.ImportResult]
 	log              *connect.Client[api.LogRequest, api.CommitList]
 	watch            *connect.Client[api.WatchRequest, api.CommitList]
@@ -663,7 +713,11 @@ type branchyardClient struct {
 	restoreQueue     *connect.Client[api.RestoreQueueRequest, api.Empty]
 	backUpSnapshots  *connect.Client[api.BackupRequest, api.SnapshotPart]
 	restoreSnapshot  *connect.Client[api.SnapshotPart, api.Empty]
+	noteArchive      *connect.Client[api.ArchiveNote, api.ArchiveRecords]
+	readArchiveLog   *connect.Client[api.ArchiveLogRequest, api.ArchiveRecords]
+	readArchivePage  *connect.Client[api.ArchivePageRequest, api.ArchiveRecords]
 	verify           *connect.Client[api.Empty, api.VerifyReport]
+	verifySince      *connect.Client[api.VerifySinceRequest, api.VerifyReport]
 }
 
 // Ping calls branchyard.v1.Branchyard.Ping.
@@ -864,6 +918,15 @@ func (c *branchyardClient) Read(ctx context.Context, req *api.PathRequest) (*api
 // Export calls branchyard.v1.Branchyard.Export.
 func (c *branchyardClient) Export(ctx context.Context, req *api.ExportRequest) (*connect.ServerStreamForClient[api.FileBatch], error) {
 	return c.export.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Exports calls branchyard.v1.Branchyard.Exports.
+func (c *branchyardClient) Exports(ctx context.Context, req *api.ExportsRequest) (*api.ExportList, error) {
+	response, err := c.exports.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Import calls branchyard.v1.Branchyard.Import.
@@ -1131,9 +1194,33 @@ func (c *branchyardClient) RestoreSnapshot(ctx context.Context) (*connect.Client
 	return c.restoreSnapshot.CallClientStreamSimple(ctx)
 }
 
+// NoteArchive calls branchyard.v1.Branchyard.NoteArchive.
+func (c *branchyardClient) NoteArchive(ctx context.Context, req *api.ArchiveNote) (*connect.ServerStreamForClient[api.ArchiveRecords], error) {
+	return c.noteArchive.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ReadArchiveLog calls branchyard.v1.Branchyard.ReadArchiveLog.
+func (c *branchyardClient) ReadArchiveLog(ctx context.Context, req *api.ArchiveLogRequest) (*connect.ServerStreamForClient[api.ArchiveRecords], error) {
+	return c.readArchiveLog.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ReadArchivePage calls branchyard.v1.Branchyard.ReadArchivePage.
+func (c *branchyardClient) ReadArchivePage(ctx context.Context, req *api.ArchivePageRequest) (*connect.ServerStreamForClient[api.ArchiveRecords], error) {
+	return c.readArchivePage.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Verify calls branchyard.v1.Branchyard.Verify.
 func (c *branchyardClient) Verify(ctx context.Context, req *api.Empty) (*api.VerifyReport, error) {
 	response, err := c.verify.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// VerifySince calls branchyard.v1.Branchyard.VerifySince.
+func (c *branchyardClient) VerifySince(ctx context.Context, req *api.VerifySinceRequest) (*api.VerifyReport, error) {
+	response, err := c.verifySince.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1178,6 +1265,7 @@ type BranchyardHandler interface {
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
 	Read(context.Context, *api.PathRequest) (*api.File, error)
 	Export(context.Context, *api.ExportRequest, *connect.ServerStream[api.FileBatch]) error
+	Exports(context.Context, *api.ExportsRequest) (*api.ExportList, error)
 	// Import lands any number of files as one commit. The first message carries the header.
 	Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error)
 	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
@@ -1218,7 +1306,13 @@ type BranchyardHandler interface {
 	// BackUpSnapshots sends each snapshot's parts in turn. Only the last part has fields other than the data.
 	BackUpSnapshots(context.Context, *api.BackupRequest, *connect.ServerStream[api.SnapshotPart]) error
 	RestoreSnapshot(context.Context, *connect.ClientStream[api.SnapshotPart]) (*api.Empty, error)
+	// NoteArchive answers with the cluster's position.
+	NoteArchive(context.Context, *api.ArchiveNote, *connect.ServerStream[api.ArchiveRecords]) error
+	ReadArchiveLog(context.Context, *api.ArchiveLogRequest, *connect.ServerStream[api.ArchiveRecords]) error
+	ReadArchivePage(context.Context, *api.ArchivePageRequest, *connect.ServerStream[api.ArchiveRecords]) error
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
+	// VerifySince proves only what came after a version that was proved before.
+	VerifySince(context.Context, *api.VerifySinceRequest) (*api.VerifyReport, error)
 }
 
 // NewBranchyardHandler builds an HTTP handler from the service implementation. It returns the path
@@ -1370,6 +1464,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardExportProcedure,
 		svc.Export,
 		connect.WithSchema(branchyardMethods.ByName("Export")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardExportsHandler := connect.NewUnaryHandlerSimple(
+		BranchyardExportsProcedure,
+		svc.Exports,
+		connect.WithSchema(branchyardMethods.ByName("Exports")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardImportHandler := connect.NewClientStreamHandlerSimple(
@@ -1570,10 +1670,34 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("RestoreSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardNoteArchiveHandler := connect.NewServerStreamHandlerSimple(
+		BranchyardNoteArchiveProcedure,
+		svc.NoteArchive,
+		connect.WithSchema(branchyardMethods.ByName("NoteArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardReadArchiveLogHandler := connect.NewServerStreamHandlerSimple(
+		BranchyardReadArchiveLogProcedure,
+		svc.ReadArchiveLog,
+		connect.WithSchema(branchyardMethods.ByName("ReadArchiveLog")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardReadArchivePageHandler := connect.NewServerStreamHandlerSimple(
+		BranchyardReadArchivePageProcedure,
+		svc.ReadArchivePage,
+		connect.WithSchema(branchyardMethods.ByName("ReadArchivePage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardVerifyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardVerifyProcedure,
 		svc.Verify,
 		connect.WithSchema(branchyardMethods.ByName("Verify")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardVerifySinceHandler := connect.NewUnaryHandlerSimple(
+		BranchyardVerifySinceProcedure,
+		svc.VerifySince,
+		connect.WithSchema(branchyardMethods.ByName("VerifySince")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/branchyard.v1.Branchyard/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -1626,6 +1750,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardReadHandler.ServeHTTP(w, r)
 		case BranchyardExportProcedure:
 			branchyardExportHandler.ServeHTTP(w, r)
+		case BranchyardExportsProcedure:
+			branchyardExportsHandler.ServeHTTP(w, r)
 		case BranchyardImportProcedure:
 			branchyardImportHandler.ServeHTTP(w, r)
 		case BranchyardLogProcedure:
@@ -1692,8 +1818,16 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardBackUpSnapshotsHandler.ServeHTTP(w, r)
 		case BranchyardRestoreSnapshotProcedure:
 			branchyardRestoreSnapshotHandler.ServeHTTP(w, r)
+		case BranchyardNoteArchiveProcedure:
+			branchyardNoteArchiveHandler.ServeHTTP(w, r)
+		case BranchyardReadArchiveLogProcedure:
+			branchyardReadArchiveLogHandler.ServeHTTP(w, r)
+		case BranchyardReadArchivePageProcedure:
+			branchyardReadArchivePageHandler.ServeHTTP(w, r)
 		case BranchyardVerifyProcedure:
 			branchyardVerifyHandler.ServeHTTP(w, r)
+		case BranchyardVerifySinceProcedure:
+			branchyardVerifySinceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1797,6 +1931,10 @@ func (UnimplementedBranchyardHandler) Read(context.Context, *api.PathRequest) (*
 
 func (UnimplementedBranchyardHandler) Export(context.Context, *api.ExportRequest, *connect.ServerStream[api.FileBatch]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Export is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) Exports(context.Context, *api.ExportsRequest) (*api.ExportList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Exports is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error) {
@@ -1931,6 +2069,22 @@ func (UnimplementedBranchyardHandler) RestoreSnapshot(context.Context, *connect.
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.RestoreSnapshot is not implemented"))
 }
 
+func (UnimplementedBranchyardHandler) NoteArchive(context.Context, *api.ArchiveNote, *connect.ServerStream[api.ArchiveRecords]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.NoteArchive is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) ReadArchiveLog(context.Context, *api.ArchiveLogRequest, *connect.ServerStream[api.ArchiveRecords]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ReadArchiveLog is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) ReadArchivePage(context.Context, *api.ArchivePageRequest, *connect.ServerStream[api.ArchiveRecords]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ReadArchivePage is not implemented"))
+}
+
 func (UnimplementedBranchyardHandler) Verify(context.Context, *api.Empty) (*api.VerifyReport, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Verify is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) VerifySince(context.Context, *api.VerifySinceRequest) (*api.VerifyReport, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.VerifySince is not implemented"))
 }

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs Claude Code on a task, and keeps it up to date with other runs' commits. See docs/coding-agents.md.
+# Runs Claude Code on a task, and tells it of other runs' commits and of failed checks. See docs/coding-agents.md.
 #
 #   branchyard run --tenant coders -- sh -c "$(cat claude.sh)" claude 'Fix the parser, and commit.'
 set -e
@@ -12,26 +12,19 @@ claude() {
 start() { { printf '%s\n' "$1"; cat; } | claude; } # news can be too long for an argument
 resume() { printf '%s\n' "$1" | claude --continue; }
 
-# A check ends the sandbox, so the conversation is kept where a repair finds it: new files under .git never land.
-saved=/workspace/.git/conversation.tar
-preface='Other agents have committed these changes. Check that your work still holds, and commit again.
+preface='Your work has not landed yet. Mend whatever this shows, check that your work still holds, and commit again.
 '
 news=$(branchyard refresh)
-if [ -z "$BRANCHYARD_STALE" ]; then
+if [ -z "$BRANCHYARD_STALE$BRANCHYARD_CHECK" ]; then
 	start "$1${news:+
 
 $preface$news}" # there is news if it starts from a stale snapshot
-elif [ -f $saved ]; then
-	tar -xf $saved -C ~
-	resume "$preface$news"
 else
-	start "$preface$news" # it is repairing an apply, which keeps no scratch
+	start "$preface$news" # it is the --repair of an apply, and the report is on standard input
 fi
-mkdir -p "${saved%/*}"
 while true; do
-	tar -cf $saved -C ~ .claude/projects
 	status=0
-	news=$(branchyard submit) || status=$?
-	[ $status = 6 ] || exit $status
+	news=$(branchyard submit --mend) || status=$? # 6 after a conflict, 7 after a failed check
+	[ $status = 6 ] || [ $status = 7 ] || exit $status
 	resume "$preface$news"
 done

@@ -1,4 +1,4 @@
-"""Show Claude Code and Codex following a rival's commits, each in one conversation. See docs/coding-agents.md.
+"""Show Claude Code and Codex following a rival's commits, each in one conversation. See examples/README.md.
 
     branchyard up
     PYTHONPATH=python python3 examples/coding-agents/follow.py claude codex
@@ -48,7 +48,7 @@ def decide(cluster: Cluster, turn: Turn, finished: set[str]) -> Call | None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("programs", nargs="+", choices=["claude", "codex"])
-    parser.add_argument("--check", action="store_true", help="require a check, so that a repair resumes the agent")
+    parser.add_argument("--check", action="store_true", help="require a check, which the conversation outlives")
     options = parser.parse_args()
     cluster, finished = Cluster.from_environment(), set[str]()
     launcher = Launcher(cluster, lambda turn: decide(cluster, turn, finished), "--required-check true" * options.check)

@@ -10,6 +10,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, NamedTuple
 
+KEY = "key-of-the-mock"
+
 Json = dict[str, Any]
 # A tool's name and its arguments.
 Call = tuple[str, Json]
@@ -77,6 +79,8 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        if KEY != self.headers["X-Api-Key"] and f"Bearer {KEY}" != self.headers["Authorization"]:
+            return self.send_error(401, "that is not the key")
         request, asked = json.loads(body), re.search(r"Resolve (TASK_\d+)", body)
         results, call = tool_results(request), None
         program, events = ("claude", messages_events) if "messages" in request else ("codex", responses_events)

@@ -1,4 +1,4 @@
-"""Race real coding agents against a mock model, and count their attempts. See docs/coding-agents.md.
+"""Race real coding agents against a mock model, and count their attempts. See examples/README.md.
 
     branchyard up
     PYTHONPATH=python python3 examples/coding-agents/swarm.py claude codex

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Twenty runs add one to a number in a file, and each also reads a second file. None may wait for the clock to commit.
 # CONTROL=1 leaves the second read out.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 up; land 'echo 1000 >n; echo hi >README'
 look='cat README;'; [ -z "${CONTROL:-}" ] || look=

@@ -6,12 +6,13 @@
 # Repeats: 3 of 3. CONTROL=1 cancels while the run is still live.
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/queue.sh"
+. "$LIB/gate.sh"
 up
-echo '{"id": "job", "command": ["sh", "-c", "test -e mended || { sleep 5; false; }"]}' >runs.jsonl
+echo '{"id": "job", "command": ["sh", "-c", "test -e mended || { '"$(gate)"'; false; }"]}' >runs.jsonl
 must by campaign start upgrade runs.jsonl
 must within 30 has upgrade live 1
 must by campaign pause upgrade
-[ -n "${CONTROL:-}" ] || must within 60 has upgrade aborted 1
+[ -n "${CONTROL:-}" ] || { open_gate; must within 60 has upgrade aborted 1; }
 must by campaign cancel upgrade
 land 'touch mended'
 must by campaign retry upgrade

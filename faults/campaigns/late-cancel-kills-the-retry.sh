@@ -2,7 +2,7 @@
 # A try that its client gave up on must not take effect after later calls about the same campaign. The link to one gateway stalls
 # while Python's `cancel()` is sent on it, and the client cancels through the other gateway. The user then calls `retry()`.
 # When the link recovers, the abandoned `cancel` arrives and kills every retried run.
-# Breaks: D13, C7, U5 (docs/ledger.md, "Any call may arrive again, however late, and the copy is harmless").
+# Breaks: D13, C7, U5 (docs/guarantees.md, "Any call may arrive again, however late, and the copy is harmless").
 # Cause: python/branchyard/campaign.py, _control (read), sends a fenceId but no fencePosition, and schedule/control.go, Control, remembers
 # only the last id. So a late `resume` also undoes a `pause`. For every client, the fence is kept in the campaign's header, which `remove`
 # deletes, and queue/calls.go, removeCampaign, ignores the fence.

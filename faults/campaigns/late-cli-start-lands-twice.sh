@@ -2,7 +2,7 @@
 # One `campaign start` runs each line once. The link to one gateway stalls while the command line sends the call on it, so it starts the
 # campaign through the other gateway. The user waits for it and removes it. When the link recovers, the abandoned try makes the campaign
 # again and every line lands a second time. This is late-start-lands-twice, whose fix reaches only Python.
-# Breaks: U1, R1, D13 (docs/ledger.md, "Any call may arrive again, however late, and the copy is harmless").
+# Breaks: U1, R1, D13 (docs/guarantees.md, "Any call may arrive again, however late, and the copy is harmless").
 # Cause: client/campaigns.go, StartFile (read), sets no FencePosition, and queue/fences.go, passCall, takes 0 for "always open".
 # Repeats: 3 of 3. CONTROL=1 leaves out the stall.
 . "$(dirname "$0")/../lib.sh"

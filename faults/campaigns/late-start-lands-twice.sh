@@ -2,7 +2,7 @@
 # One call of `start` runs each line once. The link to one gateway stalls while the call is sent on it, and the client starts the campaign
 # through the other gateway, waits for it and removes it. When the link recovers, the abandoned try makes the campaign again, under new
 # ids, and every line lands a second time. A campaign that was cancelled and removed comes back and lands in the same way.
-# Breaks: U1, R1, D13 (docs/ledger.md, "Any call may arrive again, however late, and the copy is harmless").
+# Breaks: U1, R1, D13 (docs/guarantees.md, "Any call may arrive again, however late, and the copy is harmless").
 # Cause: internal/gateway/queue/add.go, start and plan (read). StartCampaign has no fence or id of its own, `remove` leaves no trace, and
 # the ids are salted with the time at which the scheduler made the campaign. A late copy also sets `parallel` back.
 # Repeats: 3 of 3. CONTROL=1 leaves out the stall.

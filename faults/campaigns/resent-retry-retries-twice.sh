@@ -1,7 +1,7 @@
 #!/bin/bash
 # One `campaign retry` queues a failed run once, as ID.retry1. Its answer is held up on the link, the retry fails too, and a colleague
 # pauses and resumes the campaign. The link then breaks, the command line sends the same call again, and that makes ID.retry2.
-# Breaks: U5, D13 (docs/ledger.md, "Any call may arrive again, however late, and the copy is harmless").
+# Breaks: U5, D13 (docs/guarantees.md, "Any call may arrive again, however late, and the copy is harmless").
 # Cause: schedule/control.go, IsChangedBy (read), knows only the last call's id. client's tryFenced resends with the same id and a new
 # position, and queue/fences.go, passCall, gives the leader no id. A resent cancel or resume undoes a later call in the same way.
 # Repeats: 3 of 3. CONTROL=1 leaves out the pause and resume.

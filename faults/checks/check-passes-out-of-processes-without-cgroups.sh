@@ -5,8 +5,9 @@
 . "$(dirname "$0")/../lib.sh"
 flags=(--no-cgroups); [ -z "${CONTROL:-}" ] || flags=()
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 "${flags[@]}"
-# It scans each file in a process of its own, and fails if one of them reports a match.
-must by tenant set red --max-processes 20 --required-check '! (for file in *.txt; do (sleep 1; grep FORBIDDEN "$file") & done; wait) | grep -q .'
+# It scans each file in a process of its own, and fails if one of them reports a match. None ends before all have started.
+must by tenant set red --max-processes 20 --required-check '! (mkfifo /tmp/forking; exec 3<>/tmp/forking 4</tmp/forking
+	for file in *.txt; do (exec 3>&-; read -r _ <&4; grep FORBIDDEN "$file") & done; exec 3>&-; wait) | grep -q .'
 by run --tenant red -- sh -c 'echo FORBIDDEN >z.txt' 2>&1 | grep -q check_failed || exit 2
 if by run --tenant red -- sh -c 'for n in $(seq 40); do echo fine >$n.txt; done; echo FORBIDDEN >z.txt'; then
 	fail "the check could not fork, and z.txt has landed with: $(by cat z.txt)"

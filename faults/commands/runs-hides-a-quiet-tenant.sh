@@ -3,8 +3,7 @@
 # `runs --tenant T` should list T's last runs, or say that it did not look further back. Instead it prints an empty
 # table and exits 0 once 65,536 versions have landed since. At 4,000 commits a second that takes 16 seconds.
 # Breaks: `runs --help`, "recently ended runs". docs/limits.md gives the bound for one page of ListRuns, and says that `next` leads on.
-# Cause (read): newRuns in internal/cli/runs.go asks for one page and ignores Next. Following it would cost a scan
-# of the whole history, as `log --tenant` does, since no index has a tenant's runs.
+# Cause (read): newRuns in internal/cli/runs.go asks for one page and ignores Next.
 # Repeats: 2 of 2. CONTROL=1 lands 1,000 commits in place of 70,000.
 source "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --allow-inline

@@ -2,7 +2,7 @@
 # J25. One store of three is down and another's disk is stuck, so the log cannot be trimmed. Commits that travel in the log
 # (context values, messages, merged edits) need no staging, and go on through the third. Runs should be refused with store_lag
 # by the time two replicas are 1 GiB behind. None is, so one tenant can fill the sequencers' disks, which then stops every tenant.
-# Breaks: D11 ("Two lagging 512 MiB refuse the heaviest tenants ...; at 1 GiB, everyone"), docs/storage.md ("While one replica is
+# Breaks: D11 ("Two lagging 512 MiB refuse the heaviest tenants ...; at 1 GiB, everyone"), internal/store/doc.go ("While one replica is
 #   down, one slow replica counts as 'all but one'").
 # Cause (read): sequencer/ledger/lag.go, measureLag, leaves out a replica that is not advancing, and groundLost one that is silent.
 # Repeats: 2 of 2. CONTROL=1 leaves the disk alone, and the log is trimmed. Needs root, a loop device and 1.5 GB of disk.

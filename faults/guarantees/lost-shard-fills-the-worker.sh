@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Only runs that need a lost shard wait. Two such runs with --max-attempts 1 keep both of a worker's sandboxes, and a run that needs none does not start.
-# Breaks: D12 (docs/storage.md: "A run that lacks them waits, and the others go on").
+# Breaks: D12 (internal/store/doc.go: "A run that lacks them waits, and the others go on").
 # Cause (read): internal/worker/lifecycle/outage.go, interruptible. An attempt that may not be stopped keeps its slot.
 # Fix: let it give up the slot and keep its sandbox, as far as the worker's memory allows.
 # Repeats: 3 of 3. CONTROL=1 gives them six attempts.

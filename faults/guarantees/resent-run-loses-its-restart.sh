@@ -2,7 +2,7 @@
 # A client's gateway restarts, so it sends its run again to the other, waits there a while, and leaves. Later, with both gateways
 # up, the run's worker crashes. The run must start again: the second gateway had the request and was never lost.
 # Instead it is killed, worker_lost, after one attempt. An orderly restart of the first gateway is enough.
-# Breaks: R4 ("They restart once ... even without their client"), R6 and docs/ledger.md ("every gateway that had the request is lost too").
+# Breaks: R4 ("They restart once ... even without their client"), R6 and docs/guarantees.md ("every gateway that had the request is lost too").
 # Cause (read): gateway/execute.go, resolve, stands by after an error only if e.worker is set, which it is not for a request that
 #   was found live. Nor does standby.go, handOverAll, pass on the requests whose clients are still attached.
 # Repeats: 3 of 3. CONTROL=1 has the client stay at the second gateway.

@@ -43,4 +43,4 @@ other=$(jq -er --arg name "$name" '.nodes[] | select(.role == "gateway" and .nam
 [ $rc = 0 ] || exit 2
 wait $importer; echo "the import exits $?"; cat import.log; by log
 by cat b | grep -qx old || fail "the import landed twice, and erased a commit that was made after it had landed"
-[ "$(by log | grep -c 'The folder')" = 1 ] || fail "the import landed twice"
+[ "$(by log | grep -c '  The folder$')" = 1 ] || fail "the import landed twice"

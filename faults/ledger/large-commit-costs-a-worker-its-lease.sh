@@ -2,7 +2,7 @@
 # A worker reaches the sequencer over a healthy link of 10 Mb/s (MBIT), and nothing fails. One run of tenant red commits 14 MB of context values, within
 # the documented 16 MiB. It should only be slow. Instead the worker's heartbeats wait behind it on the same connection, the leader gives up a worker
 # that is sending to it all the time, and another tenant's open branch is killed `worker_lost`, with all its work. The run does it again, and is killed too.
-# Breaks: R4 and docs/ledger.md (only a worker that is *silent* for 10 s loses its runs), R2, B7.
+# Breaks: R4 and docs/guarantees.md (only a worker that is *silent* for 10 s loses its runs), R2, B7.
 # Cause (read): cluster/leaderclient/heartbeat.go, beatOnce, uses the connection of the commits, whose outbox (cluster/rpc/outbox.go) is first in, first out.
 #   The leader renews a lease only at a heartbeat. The fix of large-commit-topples-leaders covers only Raft's heartbeats.
 # Repeats: 3 of 3. CONTROL=1 commits the same bytes over the same link, in seven runs.

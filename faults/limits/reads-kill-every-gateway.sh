@@ -17,12 +17,12 @@ must by tenant set noisy
 threads=150; [ -z "${CONTROL:-}" ] || threads=8
 before="$(pid_of gateway-1) $(pid_of gateway-2)"
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$SRC/python timeout 120 python3 - "$(by tenant token noisy 2>/dev/null)" $threads "$(address_of gateway-1)" "$(address_of gateway-2)" <<'P' || [ $? = 124 ] || exit 2
-import collections, concurrent.futures, sys
+import base64, collections, concurrent.futures, sys
 from branchyard.cluster import Cluster
 cluster = Cluster(sys.argv[3:], sys.argv[1], patience=20)
 def read(_):
     try:
-        return len(cluster.read("model.bin"))
+        return len(base64.b64decode(cluster.call("Read", {"path": "model.bin"})["data"]))
     except Exception as error:
         return type(error).__name__
 with concurrent.futures.ThreadPoolExecutor(int(sys.argv[2])) as pool:

@@ -2,7 +2,7 @@
 # A large gateway keeps the requests of six detached runs, and the only other has room for copies of four. The large one is restarted
 # in good order, and later the runs' worker dies. All six should start again. Two ended `killed` (worker_lost).
 # With `full` there are twelve, which the other cannot hold. The gateway must stay until it is rid of them, and the worker dies meanwhile.
-# Breaks: docs/ledger.md, "A run that loses its worker starts again" and "One that is stopped or removed hands its requests over first".
+# Breaks: docs/guarantees.md, "A run that loses its worker starts again", and docs/operations.md: a gateway "hands over the requests that it keeps".
 # Cause: gateway/standby.go, takeOver, refused even a request's last copy, and gateway.go exited whatever handOverAll reported.
 # CONTROL=1 leaves out the gateway's restart.
 # Other cases: full

@@ -6,6 +6,7 @@
 # CONTROL=1 has no check, and the same commits in the same order: "lint" is then there.
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/rules.sh"
+. "$LIB/gate.sh"
 up
 base() { printf '{\n  "name": "x",\n  "scripts": {\n    "build": "tsc",\n    "start": "node .",\n    "watch": "tsc -w"\n  }\n}\n' | put package.json; }
 base; suggested
@@ -18,16 +19,17 @@ judge() {
 	by cat package.json | grep -q eslint || bad="$bad $1"
 }
 
-if [ -n "${CONTROL:-}" ]; then must by tenant set red; else must by tenant set red --required-check 'echo checking; sleep 6'; fi
+if [ -n "${CONTROL:-}" ]; then must by tenant set red; else must by tenant set red --required-check "$(gate)"; fi
 id=$(by branch open --tenant red) || exit 2
 must by branch exec $id -- sh -ec "$lint; $test" </dev/null
 must by run --id a1 -- sh -ec "$lint"
 [ -z "${CONTROL:-}" ] || must by revert a1
 by branch commit $id >commit.log 2>&1 & committing=$!
 if [ -z "${CONTROL:-}" ]; then
-	for _ in $(seq 100); do by logs $id 2>&1 | grep -q checking && break; sleep 0.1; done
+	await 60 at_gate
 	must by revert a1
 	kill -0 $committing || { echo "the revert came too late"; exit 2; }
+	open_gate
 fi
 wait $committing; judge check $?
 [ -z "$bad" ] || fail "the last commit added \"lint\", and it is not in the file"

@@ -8,9 +8,10 @@
 # Repeats: 3 of 3. CONTROL=1 waits for /healthz in place of `status`.
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/hosts.sh"
+. "$LIB/gate.sh"
 
 found --shards 12 --sequencers 10.9.0.1:7100 --stores 10.9.0.1:7200 --gateways 10.9.0.1:7300,10.9.0.1:7310 --workers 10.9.0.1:7400,10.9.0.1:7410
-must by run --detach --id job -- sh -c 'sleep 30; echo done >result'
+must by run --detach --id job -- sh -c "$(gate); echo done >result"
 worker=$(by runs --json | jq -r '.live[] | select(.id == "job") | .worker')
 healthy() { curl -skf -m 2 --noproxy '*' "https://10.9.0.1:$((PORT[$1] + 1))/healthz" >/dev/null; }
 for name in gateway-1 gateway-2; do
@@ -21,6 +22,7 @@ for name in gateway-1 gateway-2; do
 done
 must eventually 60 healthy gateway-1; must eventually 60 healthy gateway-2
 crash "$worker"
+open_gate
 timeout 100 "$BY" receipt job --wait --json >receipt.json
 by receipt job
 [ "$(jq -r .outcome receipt.json)" = committed ] || fail "after a rolling restart by the manual, the run was not started again"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The three stores of one shard are down, and it has the key that says whether any queue has changed. Nothing is queued.
 # A run that needs no lost shard should go on, as in 0.4. Every new run waits instead.
-# Breaks: D12 (docs/storage.md: "A run that lacks them waits, and the others go on").
+# Breaks: D12 (internal/store/doc.go: "A run that lacks them waits, and the others go on").
 # Cause: gateway/durable.go, lookUpQueued, reads that key if its last read is 2 s old, and fails with it.
 # Repeats: 3 of 3. CONTROL=1 stops no store. With CASE=restart the gateway starts during the loss, and so has never read the queue.
 # Other cases: restart

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two gateways of the same size both keep the requests of some detached runs, which use up their tenant's room for copies.
 # `node remove` of one should end at once, since the other has every request. It waited until the runs had ended.
-# Breaks: docs/operations.md, "retire a node"; docs/ledger.md, "One that is stopped or removed hands its requests over first".
+# Breaks: docs/operations.md, "Changing the cluster": a gateway "hands over the requests that it keeps".
 # Cause (read): gateway/standby.go, takeOver, asked for room even for a request that it had.
 # CONTROL=1 gives the runs less input.
 # Lane: quiet

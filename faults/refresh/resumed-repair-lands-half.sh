@@ -8,17 +8,19 @@
 # Repeats: 3 of 3. CONTROL=1 leaves out the loss of the worker.
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/branches.sh"
+. "$LIB/gate.sh"
 up_with_two_workers
 land 'echo first >library; echo state/ >.gitignore'
 agent='if [ ! -e state/done ]; then
 		echo function >>library; echo "calls it" >caller; mkdir state; touch state/done
-		branchyard snapshot --keep state; echo edited; sleep 5
+		branchyard snapshot --keep state; '"$(gate)"'
 	fi'
 repair='branchyard refresh >state/news; branchyard snapshot --keep state; echo repairing; sleep 5; echo function >>library'
 must by run --id task --detach --resume --repair "$repair" -- sh -ec "$agent"
 says() { by logs task 2>&1 | grep -q "$1"; }
-await 30 says edited
+await 30 at_gate
 land 'echo rival >library'
+open_gate
 await 30 says repairing
 [ -n "${CONTROL:-}" ] || kill -KILL "$(pid_of "$(worker_of task)")"
 outcome=$(timeout 90 "$BY" receipt task --wait --json | jq -r .outcome)

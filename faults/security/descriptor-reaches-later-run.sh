@@ -16,7 +16,7 @@ for _ in range(100):
         os.environ["BRANCHYARD_SOCKET"] = os.environ["BRANCHYARD_SOCKET"].replace("/run", "/proc/self/fd/%d" % fd, 1)
         branchyard.Branch().write("from-b", open("/proc/self/fd/%d/tmp/private" % fd).read())
         break' >b.log 2>&1 &
-for _ in $(seq 100); do grep -q ready b.log && break; sleep 0.05; done
+await 60 grep -q ready b.log
 must by run --id a -- python3 -c '
 import os, socket, sys
 if sys.argv[1]: open("/tmp/x", "w")

@@ -8,20 +8,21 @@
 # Repeats: 3 of 3, and once under load. CONTROL=1 changes only the snapshot's read.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib.sh"
+. "$LIB/gate.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 1 --slots 1
 land 'echo 1 > input; echo 1 > config'
-must by tenant set red --allow-apply --required-check 'cat config >/dev/null; echo checking; sleep 3'
+must by tenant set red --allow-apply --required-check "cat config >/dev/null; $(gate)"
 must by branch open --tenant red --id first
 must by branch exec first -- cat input
 snapshot=$(by branch snapshot first) || exit 2
 by branch close first >/dev/null 2>&1
 
 must by run --tenant red --detach --id second --from "$snapshot" -- sh -c 'echo costly > result'
-checking() { by logs second 2>&1 | grep -qx checking; }
-await 40 checking
-if [ -n "${CONTROL:-}" ]; then must by append input x; else
+await 40 at_gate
+if [ -n "${CONTROL:-}" ]; then must by append input x; open_gate; else
 	must by run --tenant red --detach --id other -- sh -c 'echo started; sleep 40' # it gets the only slot next
 	must by append config x
+	open_gate
 	started() { by logs other 2>&1 | grep -qx started; }
 	await 40 started
 	must by append input x

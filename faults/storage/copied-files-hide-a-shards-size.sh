@@ -2,7 +2,7 @@
 # Twelve folders hold copies of one file, and a store is added that has no room for even one.
 # Should happen: it is given no shard that has the file.
 # The fault: it was given them, and filled its disk.
-# Breaks: docs/storage.md: if "a shard would make its disk low", a store "is not given that shard".
+# Breaks: internal/store/doc.go: if "a shard would make its disk low", a store "is not given that shard".
 # Cause: store/replica/scrub.go, walk, counted a link as its own few bytes, though a store that lacks its target must copy it whole.
 # CONTROL=1 gives each file bytes of its own. Needs root, to mount a tmpfs.
 # Takes: 60 s

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promised: (operations.md: "refuses new runs once no majority has room, and resumes when one has"; consensus.md: a snapshot replaces the log
+# Promised: (operations.md: "refuses new runs once no majority has room, and resumes when one has"; internal/sequencer/doc.go: a snapshot replaces the log
 # once a majority of every shard has made that log durable). Needs root, for three tmpfs disks of 1 GiB.
 # One store of three is down for a moment, while commits flow. The sequencers keep the log for it, their disks get low, and new runs are refused.
 # The store comes back and catches up. Should happen: the log is trimmed, and runs are accepted again.

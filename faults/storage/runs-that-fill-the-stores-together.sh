@@ -2,7 +2,7 @@
 # Two runs stage at once. The store has room for either's files, but not for both.
 # Should happen: one is aborted, and the other waits for that room and lands.
 # The fault: both were aborted in the same second, with `limit` and "they do not fit", and their changes were lost.
-# Breaks: docs/storage.md: "Other commits wait for room".
+# Breaks: internal/store/doc.go: "Other commits wait for room".
 # Cause: the store blamed every request whose earlier bytes passed the disk's margin, and nothing picked one of them.
 # It passes if one run gets far ahead of the other. CONTROL=1 runs only one. Needs root, to mount a tmpfs.
 # Takes: 60 s

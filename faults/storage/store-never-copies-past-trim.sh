@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promised: storage.md: if "the log is trimmed past it", a store copies a peer; it is `up` when all its shards have caught up.
+# Promised: internal/store/doc.go: if "the log is trimmed past it", a store copies a peer; it is `up` when all its shards have caught up.
 # Needs root, for one small tmpfs disk, and 2 GB of disk. The disk of one sequencer of three is full. store-1 is down for a while, and the other two
 # sequencers trim their logs past it. Then it starts. Should happen: it copies its shards from its peers.
 # Does happen: the full sequencer's "nothing new" resets its count of "trimmed" answers, so it never orders a copy. It is `up`, and stays behind for good,

@@ -2,7 +2,7 @@
 # One store of four has used the last byte of its disk, and its reserve. All its shards move to the others.
 # Should happen: it deletes them, which frees most of its disk.
 # Does happen: it keeps their bodies, and waits for room.
-# Breaks: docs/storage.md: if "a shard moves away", the store "deletes it".
+# Breaks: internal/store/doc.go: if "a shard moves away", the store "deletes it".
 # Cause (read): store/replica/scrub.go, removeEmptied, deletes a segment only after a write to the database, which waits for room.
 # Here another file takes the last bytes, to be quick. A store's own writes can too. CONTROL=1 gives 2 MiB back at the end.
 # Needs root, to mount a tmpfs.

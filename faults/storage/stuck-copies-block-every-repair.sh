@@ -10,12 +10,19 @@
 # against `joinsPerStore`. sequencer/ledger/health.go, `watchShards`, excuses the joiner since no replica advances, so nothing ends the copy.
 # And store/follow.go, `apply`, sets aside only one stuck shard at a time, for 500 ms, so several of them hold back the store's whole feed.
 # Repeats: 3 of 3. CONTROL=1 lets store-3 catch up before the other two go down.
+# The set-up must end within the 30 s after which store-3's shards are copied.
+# CASE=late waits for those copies, and fails: journal/bugs/stuck-copies-stall-the-last-stores.md.
+# Other cases: late
+# Lane: quiet
+# Takes: 200 s
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 5 --gateways 1 --workers 1 --shards 240
 by status --json | jq -c '[.shards[] | select([.replicas[].node] | sort == ["store-1", "store-2", "store-3"]) | .shard]' >waiting.json
 must by node stop store-3
 land 'for i in $(seq 1500); do mkdir d$i; head -c 8192 /dev/urandom > d$i/f; done'
 [ "${CONTROL:-}" != 1 ] || must by node start store-3
+is_copying() { by status --json | jq -e 'any(.shards[].replicas[]; .state == "joining")'; }
+[ "${CASE:-}" != late ] || await 90 is_copying
 must by node stop --kill store-1; must by node stop --kill store-2
 [ "${CONTROL:-}" = 1 ] || timeout 5 "$BY" node start store-3 >/dev/null 2>&1
 

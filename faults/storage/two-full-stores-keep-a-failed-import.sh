@@ -2,7 +2,7 @@
 # An import is too large for two of three stores, and each of those misses a different part of it. The import is given up.
 # Should happen: they delete its bodies, and runs are accepted again.
 # Does happen: both stay full for good, and every run is refused with `disk`. No commit is lost.
-# Breaks: O10; docs/storage.md: "Background passes delete ... the chunks of imports that did not commit".
+# Breaks: O10; internal/store/doc.go: "Background passes delete ... the chunks of imports that did not commit".
 # Cause: a store deletes an import's bodies only once it has applied the import's end (store/replica/live.go, `runsAt`), and to get there
 # it must fetch the bodies of every chunk (store/follow.go, `apply`). A full replica starts afresh only if both others are sound.
 # Restarts during the import can do this by themselves. Here the two are kept from their peers for a while, so that it always happens.

@@ -33,6 +33,7 @@ moved() { [ "$(worker_of "$id")" != worker-1 ]; }
 if [ -z "${CASE:-}" ]; then
 	tried() { moved || grep -rqs 'could not be moved yet.*set aside' "$BRANCHYARD_DIR" --include '*.log' --include log; }
 	await 60 tried
+	timeout -s KILL 2 "$BY" node stop worker-1 # a second order must not kill it
 	must by node start worker-3
 fi
 within 60 moved || fail "the branch did not move"

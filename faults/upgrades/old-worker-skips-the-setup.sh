@@ -9,6 +9,19 @@ set_up() { by tenant set t --check-setup 'echo 1 >/cache/ready' --required-check
 for node in sequencer-1 store-1 gateway-1; do upgrade $node; done
 ! set_up >said 2>&1 || fail 'the step was accepted beside a worker of 0.5'
 grep -q 'older version' said || fail "the refusal was: $(cat said)"
-upgrade worker-1
+must by node stop worker-1
+! set_up >said 2>&1 || fail 'the step was accepted while a worker of 0.5 was down'
+cp -a cluster/data/worker-1 before
+must by node start worker-1
 await 30 set_up
+# It comes back as 0.5 with an old copy of its folder, which knows nothing of the upgrade.
+must by node stop worker-1
+mv cluster/data/worker-1 after; mv before cluster/data/worker-1
+"$OLD" node start worker-1 >/dev/null 2>&1 & starter=$!
+within 60 grep -qs 'older version than the cluster allows' cluster/logs/*.log || fail 'a worker of 0.5 was not refused'
+[ -n "$(running $starter)" ] || fail 'a worker of 0.5 serves'
+kill -KILL $starter
+must by node stop --kill worker-1
+rm -r cluster/data/worker-1; mv after cluster/data/worker-1
+must by node start worker-1
 by run --tenant t -- touch file || fail 'the check did not find what its step had left'

@@ -79,6 +79,7 @@ for node in worker-2 sequencer-1; do
 	must by node start $node
 done
 must by rotate token
+must by tenant list
 must by rotate certificates
 timeout 30 "$OLD" up
 must by down

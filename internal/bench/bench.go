@@ -1,8 +1,3 @@
-// Package bench replays a trace against a cluster, has the answers checked, and reports.
-//
-// A benchmark has three phases. Load makes the workspace the trace's initial one. Offer sends the
-// runs and records what comes back. Judge checks the record and sums it up.
-// When several machines share a trace, each loads and offers a part, and helps the first to read the final state.
 package bench
 
 import (

@@ -56,7 +56,7 @@ func (b *Bench) sampleHistory(ctx context.Context, history *checker.History) err
 		return err
 	}
 	oldest := history.Base
-	if keep := status.KeepVersions; keep > 0 && keep < history.Head {
+	if keep := max(status.KeepVersions, status.KeepAge.GetVersions()); keep > 0 && keep < history.Head {
 		oldest = max(oldest, history.Head-keep+1)
 	}
 	kept := slices.DeleteFunc(slices.Clone(history.Records), func(r *checker.Record) bool { return r.Version <= oldest || r.Version > history.Head })

@@ -171,13 +171,24 @@ func (s *snapshots) readMessages(version uint64, mailbox string) ([]string, erro
 }
 
 func (s *snapshots) Receipts(ids []string) ([]uint64, error) {
-	hashes := make([]uint64, len(ids))
+	hashes, abridged := make([]uint64, len(ids)), make([]*api.Receipt, len(ids))
 	defer close(s.asked)
-	return hashes, forEach(s.ctx, len(ids), parallelCalls, func(ctx context.Context, i int) error {
+	if err := forEach(s.ctx, len(ids), parallelCalls, func(ctx context.Context, i int) error {
 		state, err := s.client.GetRun(ctx, ids[i], false)
 		if err == nil {
-			hashes[i] = receiptHash(state.Receipt)
+			if hashes[i] = receiptHash(state.Receipt); state.Receipt.GetAbridged() {
+				abridged[i] = state.Receipt
+			}
 		}
 		return unlessNotFound(err)
-	})
+	}); err != nil {
+		return nil, err
+	}
+	status, err := s.client.Status(s.ctx) // afterwards, since the horizon may be moving
+	for i, receipt := range abridged {
+		if receipt != nil && mayBeAbridged(receipt, status) {
+			hashes[i] = abridgedHash(ids[i], receipt)
+		}
+	}
+	return hashes, err
 }

@@ -50,7 +50,7 @@ between commands. It is killed once --timeout has passed since its last command 
 	for _, name := range []string{"detach", "auto-apply", "check", "depends", "resume"} {
 		command.Flag(name).Hidden = true
 	}
-	command.Flag("repair").Usage = "after a conflict, run this shell command on the newer snapshot instead of exiting 6"
+	command.Flag("repair").Usage = "after a conflict, run this shell command on the branch instead of exiting 6"
 	command.RunE = Connected(func(c Call) error {
 		s.spec.Open, s.spec.RepairCommand, s.detach = true, shell(*repair), true
 		return s.submit(c)
@@ -175,14 +175,20 @@ func newBranchCommit() *cobra.Command {
 		Long: `Land an open branch. After a conflict this exits 6 and prints what changed. The branch has then moved to the head
 and dropped its writes to the stale paths. Read each of those again, or call branch refresh, which also
 prints the dropped edits. Then repair the work, and commit again.
+A failed check ends the run. With --mend this prints the check's output instead, and exits 7. The branch keeps all of
+its work, so do not do that again: mend it, and commit again. A branch with a --repair command takes --mend when it is opened.
 ` + runExitCodes,
 		Example: "  branchyard branch commit fix-42 -m 'Fix the parser'",
 		Args:    cobra.ExactArgs(1),
 	}
 	message := command.Flags().StringP("message", "m", "", "the commit message")
+	mend := command.Flags().Bool("mend", false, "after a failed check, exit 7 instead of ending the run")
 	command.RunE = Connected(func(c Call) error {
-		id := c.Operands[0]
-		receipt, conflict, err := c.Cluster.Branch(id).Commit(c.Context(), *message)
+		id, commit := c.Operands[0], (*client.Branch).Commit
+		if *mend {
+			commit = (*client.Branch).CommitOrMend
+		}
+		receipt, conflict, err := commit(c.Cluster.Branch(id), c.Context(), *message)
 		switch {
 		case errors.Is(err, client.ErrInvalid):
 			return exitError{exitUsage, err}
@@ -200,8 +206,17 @@ prints the dropped edits. Then repair the work, and commit again.
 func reportConflict(c Call, id string, conflict *api.BranchConflict) error {
 	if WantsJSON(c.Command) {
 		object := Fields(conflict)
+		code := exitStale
 		object["id"], object["outcome"] = id, "conflict"
-		return errors.Join(PrintJSON(c.Command, object), exitError{code: exitStale})
+		if conflict.FailedCheck != nil {
+			object["outcome"], code = api.ReasonCheckFailed, exitCheckFailed
+		}
+		return errors.Join(PrintJSON(c.Command, object), exitError{code: code})
+	}
+	if f := conflict.FailedCheck; f != nil {
+		failed := agent.FailedCheck{Name: f.Name, Command: f.Command, ExitCode: int(f.ExitCode), Output: f.Output}
+		fmt.Fprint(c.OutOrStdout(), failed.Report())
+		return exitError{exitCheckFailed, fmt.Errorf("branch %s failed a check, and is still open. Mend the work and commit again, or close it", Inert(id))}
 	}
 	advice := "Its writes to these are dropped. Read each again or refresh, repair the work, and commit again:"
 	if conflict.Restarted {

@@ -58,6 +58,15 @@ func newCampaignStart() *cobra.Command {
 Only "command" is required. A run starts once those in its "after" have succeeded. The flags apply to each run.
 If any line is wrong, nothing is queued. Repeating the command adds only the lines that are new.
 
+A line's "env" and "message" override -e and -m. Without an "id", that follows from the campaign and the rest of the
+line. "after" names runs of this campaign, whose lines may come later. A dry run succeeds if its agent does. A run whose
+predecessor fails ends aborted (predecessor_failed) without starting, and so do those that wait for it.
+
+A cycle, or an id that another tenant, campaign or kind of request holds, is refused by its line number. If an earlier
+run had the id, the line takes that run's outcome, and the command says how many did. Repeating the command may change
+--parallel, but no run that the campaign has. So a line that it has as a dry run is refused without --dry-run.
+
+
 Exit codes: 0 queued, 2 wrong usage or a wrong line, 4 refused.`,
 		Example: "  branchyard campaign start upgrade runs.jsonl --parallel 200 --timeout 30m",
 		Args:    cobra.ExactArgs(2),

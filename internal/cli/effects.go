@@ -20,7 +20,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
-const effectScope = "\nInside a run this acts on the run's branch. Outside, it acts on the head, and a change is a commit of its own."
+const effectScope = "\nInside a run this acts on the run's branch. Outside, it acts on the head, and a change is a commit of its own,\n" +
+	"even at an ignored path. Inside, a file's path starts at the working directory."
 
 var errHeadOnly = UsageError("--at and --tenant work only outside a run: inside, this acts on the run's own branch")
 

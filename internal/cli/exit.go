@@ -15,6 +15,8 @@ const (
 	exitRefused = 4
 	exitUnknown = 5
 	exitStale   = 6 // an open branch needs repair
+	// exitCheckFailed is not exitStale, since nothing was dropped: a script that did its work again would have it twice.
+	exitCheckFailed = 7
 	// exitNoCommand is for `branch exec`, which leaves the usual codes to its command.
 	exitNoCommand = 125
 )

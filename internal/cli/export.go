@@ -19,24 +19,45 @@ func newExport() *cobra.Command {
 		Use:   "export DIR",
 		Short: "Write one snapshot's files into a folder, or the history into git",
 		Long: `Write one snapshot's files into a folder. Files of the same names are replaced, and others are left.
-Importing the folder later lands only what was changed in it.
+Importing the folder later lands only what was changed in it. For that, the files' hashes are noted in branchyard-exports,
+under $XDG_STATE_HOME or ~/.local/state.
 
 With --git, add the history that a branch of the git repository in DIR lacks: one git commit for each
 version that changed a file, or one for all with --squash. The repository is created if need be.
 
+With --git and --prefix, that directory is the repository's top, and nothing of the rest shows.
+
 With --git and --run, make the branch run/ID for review: the changes that a run kept, as one git commit on
-top of the version that it saw.`,
+top of the version that it saw.
+
+An export to git follows these rules:
+  - It refuses a branch that anyone has amended or added to, or that a token with other read prefixes wrote.
+  - With --prefix, a version that also changed something outside it loses its message, author, tenant and run.
+  - If it is interrupted, it keeps all but its last 30 seconds' work. It never stops within a batch.
+  - If the branch is checked out, its files are updated, and git refuses rather than overwrite local changes or ignored
+    files.
+  - In the repository that was imported, each import with the same prefix has the imported revision as a parent.
+  - Paths that git forbids, and files that git fsck refuses, are listed and skipped. So are files in a submodule's
+    place, until an import or "context delete" removes its note. Counters, context and mailboxes are not exported.
+  - After a restore, the branch continues with one commit for the restored files. If the branch is newer than the
+    backup, import it, and export to another.
+  - If the start of the history is no longer kept, begin with --squash. If the branch's tip is older than that, choose
+    another with --branch.
+  - It downloads nothing, so run "git lfs pull" for content that the repository lacks.
+  - Like an import, it ignores GIT_* variables, hooks and your global configuration, apart from safe.directory and what
+    a partial clone needs to reach its remote.`,
 		Example: "  branchyard export ./out\n  branchyard export ./old --at 12 --path src\n" +
 			"  branchyard export --git ./repository\n  branchyard export --git ./repository --run fix-parser",
 		Args: cobra.ExactArgs(1),
 		RunE: Connected(func(c Call) error {
+			history.Prefix = workspacePath(history.Prefix)
 			switch {
 			case toGit && c.Flags().Changed("run"):
 				return exportRun(c, run, history)
 			case toGit:
 				return exportGit(c, history)
-			case history.Squash || c.Flags().Changed("branch") || c.Flags().Changed("run"):
-				return UsageError("--squash, --branch and --run need --git")
+			case history.Squash || c.Flags().Changed("branch") || c.Flags().Changed("run") || c.Flags().Changed("prefix"):
+				return UsageError("--squash, --branch, --prefix and --run need --git")
 			}
 			meter := NewProgress()
 			options.At, options.Path = c.version("at"), workspacePath(options.Path)
@@ -47,7 +68,7 @@ top of the version that it saw.`,
 				return err
 			}
 			if result.Unnoted != "" {
-				Note(c.Command, "the export could not be noted, so importing this folder would undo any later commit: %s", Inert(result.Unnoted))
+				Note(c.Command, "the export could not be noted, so importing this folder or a copy could undo later commits: %s", Inert(result.Unnoted))
 			}
 			return Report(c.Command, result, func(out io.Writer) {
 				for _, path := range result.Skipped {
@@ -60,6 +81,7 @@ top of the version that it saw.`,
 	command.Flags().StringVar(&options.Path, "path", "", "only this workspace directory or file")
 	command.Flags().BoolVar(&toGit, "git", false, "write history into a git repository")
 	command.Flags().StringVar(&history.Branch, "branch", gitbridge.DefaultBranch, "the git branch to add to")
+	command.Flags().StringVar(&history.Prefix, "prefix", "", "the workspace directory that is the repository's top (default: the root)")
 	command.Flags().BoolVar(&history.Squash, "squash", false, "write one git commit for everything new")
 	command.Flags().StringVar(&run, "run", "", "export this run's kept changes, by default to the branch run/ID")
 	command.MarkFlagsMutuallyExclusive("git", "path")
@@ -82,7 +104,7 @@ func exportRun(c Call, run string, history gitbridge.ExportOptions) error {
 	if run == "" || c.version("at") != nil {
 		return UsageError("--run takes a run's id, and no --at: the branch starts at the version that the run saw")
 	}
-	options := gitbridge.ReviewOptions{Run: run, Squash: history.Squash}
+	options := gitbridge.ReviewOptions{Run: run, Squash: history.Squash, Prefix: history.Prefix}
 	if c.Flags().Changed("branch") {
 		options.Branch = history.Branch
 	}

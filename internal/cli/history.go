@@ -21,7 +21,7 @@ func newLog() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "log [PATH]",
 		Short:   "List commits, newest first",
-		Long:    "List commits, newest first.\n\n" + aboutSince,
+		Long:    "List commits, newest first.\n\n" + aboutSince + "With a path, only that path's stamps count.",
 		Example: "  branchyard log --tenant red --since 30m\n  branchyard log src/parser.go -n 5 --json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: Connected(func(c Call) error {
@@ -94,6 +94,9 @@ func printCommit(out io.Writer, commit *api.Commit) {
 	subject, _, _ := strings.Cut(commit.Message, "\n")
 	fmt.Fprintln(out, strings.TrimSpace(fmt.Sprintf("version %d  %s  %s  run %s  %s",
 		commit.Version, time.Unix(0, commit.UnixNs).Format(time.DateTime), commit.Tenant, Inert(commit.Run), Inert(subject))))
+	if commit.CheckedVersion > commit.Version {
+		fmt.Fprintf(out, "  checked at version %d, with the rest of its batch\n", commit.CheckedVersion)
+	}
 	for _, change := range commit.Changes[:min(len(commit.Changes), changesShown)] {
 		fmt.Fprintf(out, "  %-14s %s\n", change.Kind, Inert(change.Key))
 	}

@@ -38,7 +38,10 @@ func newImageAdd() *cobra.Command {
 		Short: "Copy an image into the cluster, and give it a name",
 		Long: `Copy an image into the cluster. SOURCE is a registry's reference, an archive from "docker save" or in OCI's
 format, or an OCI layout's folder. This command does the download, with the credentials of "docker login".
-Adding a name again replaces its image for every sandbox that starts afterwards.`,
+Adding a name again replaces its image for every sandbox that starts afterwards.
+That includes those of later attempts and checks. No node calls a registry. An image for another architecture than
+--platform is refused, and so is one that workers could not unpack. To tell, this command unpacks it in $TMPDIR, with
+empty files. To open an image to all tenants again after --tenant, remove it and add it.`,
 		Example: "  branchyard image add node docker.io/library/node:22\n  branchyard image add tools ./tools.tar --tenant red",
 		Args:    cobra.ExactArgs(2),
 	}

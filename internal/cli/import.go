@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -22,12 +23,39 @@ func newImport() *cobra.Command {
 Whatever a workspace cannot hold is skipped and listed. If other commits change any of its files
 meanwhile, nothing is imported, and each of those files is named.
 
-Of a folder that you exported, only what was changed in it is imported. Files that commits have changed since
+Of an exported folder or a copy of one, only what was changed in it is imported. Files that commits have changed since
 are skipped and listed, or are conflicts if you changed them too.
 
 From a git repository it takes the tracked files at a revision. A later import merges a revision into the
 workspace, from their merge base and under the merge rules. If any file conflicts, nothing is imported.
-From a folder inside a repository it leaves out what git ignores.`,
+From a folder inside a repository it leaves out what git ignores.
+
+A repository's import differs from git merge in these ways:
+  - If both sides changed a file's content differently, it merges only under its rule, whose check must pass, or with
+    --merge-lines. The trailer Merged-With names the commits that last changed such a file.
+  - If both sides changed a project's manifests and lockfile, and any of those has a check, they conflict.
+  - Adding the same line on both sides under the rules append and changelog is a conflict, and so is an equal change to
+    a count. A copy of one change is none, if it leaves the files equal: the revision has an export or a review of that
+    run, or is an amended, rebased or squashed copy of an imported one. Git's record of the commit must show that, or
+    another edit that the two share.
+  - Edits do not follow a renamed file, nor new files a renamed directory.
+  - With no commit in common, only new and equal files merge. If the merge base is in doubt, as in a shallow clone, the
+    import is refused. Fetch more, or give --base.
+After a revert of an import, or a rollback with --base NEWER --rev OLDER, importing that revision or a later one brings
+its changes back. Unless you chose the id, an import that only loses a race merges again, and first reserves the paths
+that it lost, or after three losses the whole directory. One that needs a check has six tries, which reserve nothing.
+
+Only the operator's import brings the repository's history, newest first, and only the operator may remove it. Each
+import adds to it, a tag stays until it is removed, revert leaves it, and backup covers it. None comes from a partial
+clone or a SHA-256 repository, with --prefix, as a tenant with prefixes, with a --base that was never imported, or with
+a revision that descends from an export. Merge bases and submodules' commits are kept as notes, in context keys that
+begin with "git-". Only a tenant that may read and write a path may change the note about it.
+
+A folder's files are not merged. To replace one that never stops changing, pause its writers' tenants first. An exported
+folder is known after a rename, and a copy by an extended attribute or by its likeness to one of the cluster's last
+1,024 exports. If a copy may be meant to take a file back, that file is a conflict. Any other folder is imported whole,
+and each file of someone else's that it replaces is listed. That includes a small part of an export, a copy into an
+older folder, and another user's unmarked copy after a restore, or once retain has freed the later commits.`,
 		Example: "  branchyard import ./project\n  branchyard import ./docs --prefix docs --delete\n  branchyard import ./repository --rev v1.2",
 		Args:    cobra.ExactArgs(1),
 		RunE: Connected(func(c Call) error {
@@ -43,8 +71,8 @@ From a folder inside a repository it leaves out what git ignores.`,
 				return UsageError("--overwrite is for folders: a revision is always merged")
 			case fromGit:
 				result, err = gitbridge.Import(c.Context(), c.Cluster, c.Operands[0], options)
-			case options.Revision != "" || options.Base != "" || options.MergeLines:
-				return UsageError("--rev, --base and --merge-lines need the top of a git repository")
+			case options.Revision != "" || options.Base != "" || options.MergeLines || options.AcceptLostRuns:
+				return UsageError("--rev, --base, --merge-lines and --accept-lost-runs need the top of a git repository")
 			default:
 				result, err = importFolder(c, options, asFolder)
 			}
@@ -66,6 +94,7 @@ From a folder inside a repository it leaves out what git ignores.`,
 	flags.StringVar(&options.Base, "base", "", "merge from this git revision, in place of the merge base")
 	flags.BoolVar(&options.MergeLines, "merge-lines", false, "merge files that have no rule line by line, as git would")
 	flags.BoolVar(&options.NoHistory, "no-history", false, "bring none of the repository's commits, and remove those that earlier imports brought")
+	flags.BoolVar(&options.AcceptLostRuns, "accept-lost-runs", false, "take the commits of runs that were lost in a restore from an archive")
 	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked, untracked or ignored")
 	return command
 }
@@ -93,16 +122,20 @@ func reportImport(c Call, result *client.ImportReport) error {
 	}
 	if result.Receipt.GetOutcome() != api.Committed {
 		if result.Outdated {
-			defer Note(c.Command, "those files have changed both in the folder and in the workspace since it was exported. "+
+			defer Note(c.Command, "commits have changed those files since the version that the folder has, and its own differ too. "+
 				"Export them again and redo the edits, or give --overwrite to undo every commit since")
 		}
 		return conclude(c, result.Receipt)
 	}
 	object := Fields(result.ImportResult)
 	object["version"], object["skipped"] = result.Receipt.Version, append([]client.Skipped{}, result.Skipped...)
+	object["replaced"] = append([]client.Replaced{}, result.Replaced...)
 	return Report(c.Command, object, func(out io.Writer) {
 		for _, skipped := range result.Skipped {
 			fmt.Fprintf(out, "skipped %s: %s\n", Inert(skipped.Path), skipped.Reason)
+		}
+		for _, replaced := range result.Replaced {
+			fmt.Fprintf(out, "replaced %s: it was last changed by %s, as version %d\n", Inert(replaced.Path), Inert(cmp.Or(replaced.Run, "a commit")), replaced.Version)
 		}
 		fmt.Fprintf(out, "imported %s (%s) as version %d; %d unchanged, %d deleted, %d skipped\n",
 			Count(result.Written, "file"), Count(result.Bytes, "byte"), result.Receipt.Version, result.Unchanged, result.Deleted, len(result.Skipped))

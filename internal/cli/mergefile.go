@@ -28,6 +28,14 @@ func newMergeFile() *cobra.Command {
 		Long: `Merge the changes from BASE to OURS and from BASE to THEIRS, and print the result. No cluster is needed.
 The rule is the one that "policy suggest" gives a file called NAME, or else "lines".
 
+It judges only that file, and runs no check. To have git use it, and leave the usual markers after a conflict:
+
+  git config merge.branchyard.driver \
+    'branchyard merge-file --write --as %P %O %A %B || { git merge-file %A %O %B; exit 1; }'
+  printf '%s merge=branchyard\n' CHANGELOG.md package.json package-lock.json >> .gitattributes
+
+A file can then conflict and have no markers, if its lines merge but its entries do not. Regenerate it.
+
 Exit codes: 0 merged, 1 a conflict, 2 wrong usage or a file that cannot be read.`,
 		Example: "  branchyard merge-file --as Cargo.lock base.lock ours.lock theirs.lock\n" +
 			"  git config merge.branchyard.driver 'branchyard merge-file --write --as %P %O %A %B'",

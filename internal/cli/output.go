@@ -63,8 +63,13 @@ func Fields(message proto.Message) map[string]any {
 			object[string(field.Name())] = plain(value)
 		}
 	}
-	if receipt, isReceipt := message.(*api.Receipt); isReceipt && receipt.Outcome != api.Committed {
-		delete(object, "version")
+	if receipt, isReceipt := message.(*api.Receipt); isReceipt {
+		if receipt.Outcome != api.Committed {
+			delete(object, "version")
+		}
+		if split := receipt.Split(); split != nil {
+			object["split"] = split
+		}
 	}
 	return object
 }

@@ -14,11 +14,28 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 )
 
+const policyHelp = `Replace the merge policy with a TOML file, or "-" for standard input. The file has a table for each pattern:
+
+  [[merge]]
+  path = "go.mod"
+  rule = "keys"
+  check = "go build -o /dev/null ./..."
+
+  - path is a pattern as in .gitattributes. With no slash it matches a file's name in any directory. The last match
+    wins.
+  - rule is append, lines, keys or changelog, or none to undo an earlier match.
+  - format is the format for keys. By default it follows from the file's name, and is key=value for an unknown name.
+  - check is a shell command that must pass before a change to the file lands. The rule append cannot have one.
+  - readers is validate by default. With tolerate, a run that only read the file does not conflict with merged edits to
+    it, unless it changed a manifest or lockfile of the same tool, or lands an output of make. That is right only if no
+    run's output depends on those edits.`
+
 func newPolicy() *cobra.Command {
 	return Family("policy", "Declare which files merge, and how",
 		&cobra.Command{
 			Use:     "set FILE",
 			Short:   `Replace the merge policy with a TOML file, or "-" for standard input`,
+			Long:    policyHelp,
 			Example: "  branchyard policy suggest > policy.toml\n  branchyard policy set policy.toml",
 			Args:    cobra.ExactArgs(1),
 			RunE:    Connected(setPolicy),

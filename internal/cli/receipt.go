@@ -43,14 +43,14 @@ func newReceipt() *cobra.Command {
 }
 
 func reportReceipt(c Call, receipt *api.Receipt) error {
-	return Report(c.Command, receipt, func(out io.Writer) { printReceipt(out, receipt) })
+	return Report(c.Command, receipt, func(out io.Writer) { printReceipt(out, receipt, true) })
 }
 
 // conclude prints the receipt of a run that this command started, and gives the exit code for it.
 // As text it goes to standard error, which leaves standard output to the agent.
 func conclude(c Call, receipt *api.Receipt) error {
 	if !WantsJSON(c.Command) {
-		printReceipt(c.ErrOrStderr(), receipt)
+		printReceipt(c.ErrOrStderr(), receipt, receipt.Checks != nil)
 	} else if err := PrintJSON(c.Command, receipt); err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func conclude(c Call, receipt *api.Receipt) error {
 	return exitError{code: exitFailed}
 }
 
-func printReceipt(out io.Writer, receipt *api.Receipt) {
+func printReceipt(out io.Writer, receipt *api.Receipt, withSplit bool) {
 	fmt.Fprintf(out, "run %s %s", Inert(receipt.Id), outcome(receipt))
 	if receipt.Attempts > 1 {
 		fmt.Fprintf(out, " after %d attempts", receipt.Attempts)
@@ -91,6 +91,9 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 			fmt.Fprintf(out, " (version %d)", conflict.Version)
 		}
 		fmt.Fprintln(out)
+	}
+	if receipt.CheckedVersion > 0 {
+		fmt.Fprintf(out, "  checked at version %d, in the batch of run %s\n", receipt.CheckedVersion, Inert(receipt.CheckedBy))
 	}
 	if len(receipt.Merged) > 0 {
 		fmt.Fprintf(out, "  merged: %s\n", Inert(strings.Join(receipt.Merged, ", ")))
@@ -121,9 +124,26 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 	} else if receipt.AppliedFrom != "" && receipt.Outcome == api.Committed {
 		fmt.Fprintf(out, "  the changes are those of run %s, whose reads were not validated\n", Inert(receipt.AppliedFrom))
 	}
+	if count := receipt.Checks.GetHandedBack(); count > 0 {
+		fmt.Fprintf(out, "  was given %s to mend\n", Count(count, "failed check"))
+	}
 	if waited := time.Duration(receipt.WaitedUs+receipt.ParkedUs) * time.Microsecond; waited >= 100*time.Millisecond {
 		fmt.Fprintf(out, "  waited %v for its turn\n", waited.Round(time.Millisecond))
 	}
+	if s := receipt.Split(); s != nil && withSplit {
+		printParts(out, "time", []string{"waiting", "agent", "set-up", "checks"}, s.WaitingUs, s.AgentUs, s.SetupUs, s.ChecksUs)
+		printParts(out, "CPU", []string{"agent", "set-up", "checks"}, s.AgentCPUUs, s.SetupCPUUs, s.ChecksCPUUs)
+	}
+}
+
+// printParts rounds each part first, so that what it prints adds up.
+func printParts(out io.Writer, what string, names []string, micros ...uint64) {
+	var total time.Duration
+	for i, us := range micros {
+		part := (time.Duration(us) * time.Microsecond).Round(time.Millisecond)
+		total, names[i] = total+part, fmt.Sprint(names[i], " ", part)
+	}
+	fmt.Fprintf(out, "  %s %v: %s\n", what, total, strings.Join(names, ", "))
 }
 
 func outcome(receipt *api.Receipt) string {

@@ -126,29 +126,44 @@ func reportLast(command *cobra.Command, branch *agent.Client, paths []string, si
 }
 
 func newSubmit() *cobra.Command {
-	return &cobra.Command{
+	var mend bool
+	command := &cobra.Command{
 		Use:   "submit",
-		Short: "Commit this run's work, or refresh if the commit is turned back",
+		Short: "Commit this run's work, or say what failed or changed",
 		Long: `Commit this run's work, as exiting 0 would. If it lands, the sandbox ends. If the commit is turned back,
-this does what refresh does and exits 6, so that the agent can go on with its memory intact.`,
-		Example: `  until news=$(branchyard submit); do ./agent --continue "$news"; done`,
+this does what refresh does and exits 6, so that the agent can go on with its memory intact.
+A failed check ends the run. With --mend this prints the check's command, exit code and output instead, refreshes,
+and exits 7. No write is dropped, so do not do the work again: mend it, and submit again.`,
+		Example: `  until news=$(branchyard submit --mend); do ./agent --continue "$news"; done`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			turnedBack := false
+			var failed *agent.FailedCheck
 			err := withOwnBranch(command, submitOutside, func(branch *agent.Client) error {
-				return passOn(branch, branch.DeliverSubmitOrRefresh, func(stale []agent.Stale) error {
-					if turnedBack = len(stale) > 0; !turnedBack {
+				submit := func() (delivery agent.Delivery, err error) {
+					if !mend {
+						return branch.DeliverSubmitOrRefresh()
+					}
+					failed, delivery, err = branch.DeliverSubmitOrMend()
+					return delivery, err
+				}
+				return passOn(branch, submit, func(stale []agent.Stale) error {
+					if turnedBack = failed != nil || len(stale) > 0; !turnedBack {
 						return nil
 					}
-					return reportRefreshed(command, stale, agent.SummarySize)
+					return reportSetback(command, failed, stale, agent.SummarySize)
 				})
 			})
-			if err == nil && turnedBack {
+			if err == nil && failed != nil {
+				return exitError{code: exitCheckFailed}
+			} else if err == nil && turnedBack {
 				return exitError{code: exitStale}
 			}
 			return err
 		},
 	}
+	command.Flags().BoolVar(&mend, "mend", false, "after a failed check, exit 7 instead of ending the run")
+	return command
 }
 
 // withOwnBranch connects to the branch of the run that the command is in. The hint is for those who are in none.
@@ -178,7 +193,12 @@ func selectStale(stale []agent.Stale, paths []string) (selected []agent.Stale, e
 }
 
 func reportRefreshed(command *cobra.Command, stale []agent.Stale, size int) error {
-	summary := agent.Summarize(stale, size)
+	return reportSetback(command, nil, stale, size)
+}
+
+// reportSetback prints a refresh, after the failed check that led to it, if one did.
+func reportSetback(command *cobra.Command, failed *agent.FailedCheck, stale []agent.Stale, size int) error {
+	summary := failed.Report() + agent.Summarize(stale, size)
 	if !WantsJSON(command) { // not through Report, which would turn a diff's tabs into columns
 		_, err := fmt.Fprint(command.OutOrStdout(), summary)
 		return err
@@ -191,5 +211,9 @@ func reportRefreshed(command *cobra.Command, stale []agent.Stale, size int) erro
 			Diff: text(item.Diff), Dropped: item.Dropped, OwnDiff: text(item.OwnDiff),
 		})
 	}
-	return PrintJSON(command, refreshed)
+	object := Fields(refreshed)
+	if failed != nil {
+		object["failed_check"] = Fields(&api.FailedCheck{Name: failed.Name, Command: failed.Command, ExitCode: int32(failed.ExitCode), Output: failed.Output})
+	}
+	return PrintJSON(command, object)
 }

@@ -65,7 +65,7 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	root.PersistentFlags().String(historyFlag, "", "fail unless the cluster's history has this id, which head prints")
 	AddGroup(root, "Runs", newRun(), newBranch(), newApply(), newRevert(), newCampaign(), newRuns(), newReceipt(), newLogs(), newKill(), newReservations())
-	AddGroup(root, "Files and history", newImport(), newExport(), newLs(), newCat(), newLog(), newDiff(), newWatch(), newHead())
+	AddGroup(root, "Files and history", newImport(), newExport(), newMirror(), newLs(), newCat(), newLog(), newDiff(), newWatch(), newHead())
 	AddGroup(root, "Inside a run", newRefresh(), newSnapshot(), newSubmit())
 	root.AddCommand(newScratch())
 	AddGroup(root, "Typed effects", newAppend(), newCounter(), newContext(), newMessage(), newSearch())

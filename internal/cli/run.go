@@ -66,7 +66,12 @@ func newAgentSubmission(command *cobra.Command) (s *submission, repair *string) 
 	flags.StringVar(&s.spec.FromSnapshot, "from", "", "start from this snapshot, with its effects, reads and folders")
 	flags.BoolVar(&s.spec.Resume, "resume", false, "if its worker is lost, start again from the run's last snapshot")
 	s.apply.add(command)
-	return s, flags.String("repair", "", "after a conflict, run this shell command on the newer snapshot instead of starting over")
+	return s, s.addRepair(command, "run this shell command on the branch after a conflict, instead of starting over")
+}
+
+func (s *submission) addRepair(command *cobra.Command, usage string) *string {
+	command.Flags().BoolVar(&s.spec.Mend, "mend", false, "run the --repair command after a failed check too; that drops no write, so it must not redo the work")
+	return command.Flags().String("repair", "", usage)
 }
 
 func newRun() *cobra.Command {
@@ -133,7 +138,7 @@ With --repair, a command redoes those that no longer fit: $BRANCHYARD_STALE name
 	s := newSubmission(command)
 	var flags applyFlags
 	flags.add(command)
-	repair := command.Flags().String("repair", "", "a shell command that redoes the changes that no longer fit")
+	repair := s.addRepair(command, "a shell command that redoes the changes that no longer fit")
 	command.RunE = Connected(func(c Call) error {
 		s.spec.Apply, s.spec.RepairCommand = flags.of(c.Operands[0]), shell(*repair)
 		return s.submit(c)
@@ -223,7 +228,7 @@ func (s *submission) submit(c Call) error {
 	case err != nil:
 		return reportUnfinished(c, s.spec.Id, err)
 	}
-	if earlier := result.GetReceipt().GetSummary(); isOtherCommand(earlier, s.spec) {
+	if earlier := result.GetReceipt().GetSummary(); !result.GetReceipt().GetAbridged() && isOtherCommand(earlier, s.spec) {
 		Note(c.Command, "nothing was started, since the id %s has been used for: %s", Inert(s.spec.Id), Inert(earlier))
 	}
 	if s.detach {

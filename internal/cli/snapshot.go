@@ -19,7 +19,15 @@ import (
 
 const snapshotHelp = `
 Start other runs there with run --from or branch open --from. Of this run and all of those, at most one lands.
-Processes are not saved, nor are scratch files unless --keep names them.`
+Processes are not saved, nor are scratch files unless --keep names them.
+
+The sandbox's other processes are paused while those are saved, with any symbolic links on the way to them. Hard links
+in the workspace become separate files, and sockets are left out. If a secret is in git's messages or settings, git's
+commits, index and stash are left out.
+
+In a run from the snapshot, the changed files have just been written, in their old order. So have the kept files that
+were newer than the branch's first write. Older ones keep their times. If any has moved, the program starts in the next
+second.`
 
 func addKeepFlag(command *cobra.Command) *[]string {
 	return command.Flags().StringArray("keep", nil,

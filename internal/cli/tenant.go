@@ -51,20 +51,23 @@ func newTenant() *cobra.Command {
 
 // tenantFields maps the flags whose names are not simply those of their fields.
 var tenantFields = map[string]string{
-	"read-prefix": "read_prefixes", "write-prefix": "write_prefixes", "allow-host": "allow_hosts", "secret": "secrets",
+	"read-prefix": "read_prefixes", "write-prefix": "write_prefixes", "allow-host": "allow_hosts", "secret": "secrets", "for-host": "hidden_keys",
 	"memory": "memory_bytes", "scratch": "scratch_bytes", "cache": "cache_bytes", "max-timeout": "max_timeout_ms",
 }
 
 func newTenantSet() *cobra.Command {
 	tenant := &api.Tenant{}
 	var check, setup string
+	var secrets secretFlags
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "set NAME",
 		Short: "Create a tenant, or change one while it runs",
 		Long: `Create or change a tenant. Only the settings that are given change. A quota of 0 means its default.
-A repeatable flag replaces the whole list, and an empty value clears it.`,
-		Example: "  branchyard tenant set red --weight 2 --max-live-runs 500\n  branchyard tenant set red --allow-host api.example.com --secret API_KEY",
+A repeatable flag replaces the whole list, and an empty value clears it.
+Runs cannot read a secret that --for-host follows. They get a placeholder, and the proxy puts the secret in its place in
+the headers of HTTPS requests to that host, which is added to the allowed ones.`,
+		Example: "  branchyard tenant set red --weight 2 --max-live-runs 500\n  branchyard tenant set red --secret API_KEY --for-host api.example.com",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
@@ -87,8 +90,9 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.BoolVar(&tenant.DryRunsOnly, "dry-runs-only", false, "let it make only dry runs, so that only the operator lands its work")
 	flags.StringVar(&check, "required-check", "", "a shell command that must pass in each branch before it lands")
 	flags.StringVar(&setup, "check-setup", "", "a shell command that fills /cache for its checks; the result is kept while all that it read is unchanged")
+	flags.Uint32Var(&tenant.CheckBatch, "check-batch", 1, "how many waiting runs may share one required check, and land together")
 	flags.StringArrayVar(&tenant.AllowHosts, "allow-host", nil, "a host that its runs may reach through the proxy (repeatable)")
-	flags.StringArrayVar(&tenant.Secrets, "secret", nil, "give its runs NAME=VALUE, or NAME from this environment, masked in output (repeatable)")
+	secrets.declare(flags)
 	flags.StringVar(&tenant.Image, "image", "", "the image that its sandboxes have as their root, in place of --rootfs")
 	flags.StringVar(&tenant.Rootfs, "rootfs", "", "the absolute path of a folder on every worker, to use as the sandbox's root")
 	command.Flags().AddFlagSet(flags)
@@ -101,10 +105,10 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 		}
 		tenant.Name, tenant.RequiredCheck, tenant.MaxTimeoutMs = c.Operands[0], shell(check), uint32(timeout.Milliseconds())
 		tenant.CheckSetup = shell(setup)
-		for _, list := range []*[]string{&tenant.ReadPrefixes, &tenant.WritePrefixes, &tenant.AllowHosts, &tenant.Secrets} {
+		for _, list := range []*[]string{&tenant.ReadPrefixes, &tenant.WritePrefixes, &tenant.AllowHosts} {
 			*list = slices.DeleteFunc(*list, func(item string) bool { return item == "" })
 		}
-		if err := fillFromEnvironment("--secret", tenant.Secrets); err != nil {
+		if err := secrets.fill(tenant); err != nil {
 			return err
 		}
 		given := []string{"name"}
@@ -147,7 +151,9 @@ func setTenant(c Call, tenant *api.Tenant, fields ...string) error {
 		return err
 	}
 	return Report(c.Command, tenant, func(out io.Writer) {
-		printTenants(out, tenant)
+		if printTenants(out, tenant); slices.Contains(fields, "hidden_keys") {
+			printSecrets(out, tenant)
+		}
 		for _, other := range tenant.ShadowedFor {
 			fmt.Fprintf(out, "%s already had a mailbox called %s, and keeps it. To reach this tenant it sends to tenant:%[2]s.\n", Inert(other), tenant.Name)
 		}

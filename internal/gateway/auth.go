@@ -68,6 +68,8 @@ type caller struct {
 	isQueue bool
 	// The id of the history whose versions it means, if it said.
 	history string
+	// The release of its client, if it said.
+	release uint32
 	// Set for a worker that asks to join, which is no tenant.
 	joinKey *api.JoinKey
 }
@@ -83,6 +85,7 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 		who, err := g.authenticate(r)
 		if err == nil {
 			who.history, err = r.Header.Get(api.HistoryHeader), who.roster.checkRelease(r)
+			who.release, _ = releaseOf(r.Header)
 		}
 		if err == nil && who.history != "" && who.position != nil {
 			_, err = g.historyOf(r.Context(), who)

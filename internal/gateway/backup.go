@@ -64,12 +64,13 @@ func (g *gateway) HoldHistory(ctx context.Context, held *api.HeldHistory, stream
 // checkHeld fails if a snapshot that was there at a backup's version may have been collected since.
 func (g *gateway) checkHeld(ctx context.Context, request *api.BackupRequest) error {
 	position, err := g.head(ctx)
-	switch retained := request.At - min(request.At, g.link.Config().KeepVersions); {
+	config := g.link.Config()
+	switch retained := request.At - min(request.At, config.KeepVersions); {
 	case err != nil:
 		return err
 	case request.Oldest != nil && position.Horizon > *request.Oldest:
 		return fmt.Errorf("the backup was cut off for too long, and its snapshots need version %d: %w", *request.Oldest, storeclient.ErrCollected)
-	case request.Oldest == nil && position.Horizon > retained:
+	case request.Oldest == nil && (position.Horizon > retained || config.KeepSeconds > 0):
 		return invalid("`retain` may have freed some snapshots during this backup: call HoldHistory first")
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 
 func TestOnlyABusyGatewayBundlesAndOnlyOnItsOwnIdleWorkers(t *testing.T) {
 	// place has one of two gateways place runs on 100 workers, and counts them by worker.
-	place := func(runs int, gap time.Duration, sandbox bool) map[int]int {
+	place := func(runs int, gap time.Duration, needs need) map[int]int {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -32,7 +32,7 @@ func TestOnlyABusyGatewayBundlesAndOnlyOnItsOwnIdleWorkers(t *testing.T) {
 		p.update(config)
 		for i := -100; i < runs; i++ {
 			now = now.Add(gap)
-			if w := p.place(now, "tenant", sandbox); i < 0 {
+			if w := p.place(now, "tenant", needs); i < 0 {
 				p.release(now, w, "tenant", false)
 			} else {
 				number, _ := strconv.Atoi(w.name)
@@ -43,7 +43,7 @@ func TestOnlyABusyGatewayBundlesAndOnlyOnItsOwnIdleWorkers(t *testing.T) {
 	}
 	most := func(counts map[int]int) int { return slices.Max(slices.Collect(maps.Values(counts))) }
 
-	bundled := place(10*bundleRuns, busyGap/10, false)
+	bundled := place(10*bundleRuns, busyGap/10, needsLittle)
 	if len(bundled) > 11 || most(bundled) != bundleRuns {
 		t.Errorf("a busy gateway placed %v", bundled)
 	}
@@ -52,13 +52,13 @@ func TestOnlyABusyGatewayBundlesAndOnlyOnItsOwnIdleWorkers(t *testing.T) {
 			t.Errorf("worker %d belongs to the other gateway", number)
 		}
 	}
-	if got := place(100, 2*busyGap, false); most(got) > 2 {
+	if got := place(100, 2*busyGap, needsLittle); most(got) > 2 {
 		t.Errorf("a quiet gateway placed %v", got)
 	}
-	if got := place(100, busyGap/10, true); most(got) > 2 {
+	if got := place(100, busyGap/10, needsSandbox); most(got) > 2 {
 		t.Errorf("runs with sandboxes went to %v", got)
 	}
-	if got := place(3000, busyGap/10, false); len(got) != 100 || most(got) > 40 {
+	if got := place(3000, busyGap/10, needsLittle); len(got) != 100 || most(got) > 40 {
 		t.Errorf("with no worker idle, runs went to %v", got)
 	}
 }

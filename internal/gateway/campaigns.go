@@ -42,7 +42,7 @@ func (g *gateway) StartCampaign(
 		return nil, invalid("a campaign's defaults have no id or command: each line has its own")
 	}
 	example.Command = []string{"true"}
-	if err := cmp.Or(checkSpec(example, false), g.checkQueueing(who, tenant, example)); err != nil {
+	if err := cmp.Or(checkSpec(example, who.roster.config, false), g.checkQueueing(who, tenant, example)); err != nil {
 		return nil, err
 	}
 	transfers := &g.quotas.of(tenant.Name).transfers

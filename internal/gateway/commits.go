@@ -76,7 +76,7 @@ func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
 	}
 	commit := &api.Commit{
 		Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash,
-		Changes: changes[:shown], ChangesOmitted: shown < len(changes),
+		Changes: changes[:shown], ChangesOmitted: shown < len(changes), CheckedVersion: receipt.CheckedVersion,
 	}
 	if who.owns(receipt.Owner()) || len(changes) > 0 {
 		commit.Message, commit.Author = receipt.Message, receipt.Author
@@ -133,16 +133,19 @@ func (f changedFile) rankForGit() int {
 	return 2
 }
 
-// changedFiles returns those of a commit's files that the caller may read, sorted by path.
+// changedFiles returns those of a commit's files that the caller may read, sorted by path, and whether it has others.
 // With forGit it adds the git notes, and sorts by rankForGit first.
-func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End, forGit bool) (files []changedFile, err error) {
+func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End, forGit bool) (files []changedFile, others bool, err error) {
 	mutations := func(ctx context.Context) iter.Seq2[*pb.Mutation, error] {
 		return g.stores.Mutations(ctx, who.tenant, end)
 	}
 	err = patientlyEach(ctx, mutations, func(m *pb.Mutation) error {
-		if m.Op <= pb.Mutation_DELETE_FILE && who.rules.CanRead(m.Key) {
+		switch isFile := m.Op <= pb.Mutation_DELETE_FILE; {
+		case isFile && who.rules.CanRead(m.Key):
 			files = append(files, changedFile{path: m.Key, deleted: m.Op == pb.Mutation_DELETE_FILE, edit: m.Edit})
-		} else if forGit && (m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT) {
+		case isFile:
+			others = true
+		case forGit && (m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT):
 			if _, isNote := access.GitNotePath(m.Key); isNote && who.rules.CanUseContext(m.Key) {
 				files = append(files, changedFile{path: m.Key, note: m})
 			}
@@ -155,5 +158,5 @@ func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End, fo
 		}
 		return cmp.Compare(a.path, b.path)
 	})
-	return files, err
+	return files, others, err
 }

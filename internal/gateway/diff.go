@@ -52,7 +52,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, to *connec
 	if err != nil {
 		return err
 	}
-	files, err := g.changedFiles(ctx, who, end, false)
+	files, _, err := g.changedFiles(ctx, who, end, false)
 	if err != nil {
 		return err
 	}

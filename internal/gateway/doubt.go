@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -22,7 +23,7 @@ import (
 // fair queues. Only an id that either names is then looked up by itself.
 
 const (
-	// doubtGap is the rest after each search, which bounds the calls that one tenant's refusals cost.
+	// Searches begin on a beat of doubtGap, which bounds the calls that one tenant's refusals cost, and sends all tenants' together.
 	doubtGap = 100 * time.Millisecond
 	// maxDoubts is how many of a tenant's refusals wait for the next search, before its requests wait too.
 	maxDoubts = 4096
@@ -82,7 +83,7 @@ func (d *doubts) add(id string, look func([]string) ([]string, error)) *search {
 }
 
 func (d *doubts) run(look func([]string) ([]string, error)) {
-	for ; ; time.Sleep(doubtGap) {
+	for ; ; time.Sleep(new(tasks.Runtime).ToMultiple(doubtGap)) {
 		d.mutex.Lock()
 		s := d.next
 		d.next, d.running = nil, s != nil

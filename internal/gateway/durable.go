@@ -58,6 +58,7 @@ func (g *gateway) serveQueue(stop context.Context) {
 	queueChanged.Handle(g.node.Server, func(ctx context.Context, changed *pb.QueueChanged) (*pb.QueueChanged, error) {
 		return changed, g.queue.Announced(ctx, queue.Place{Tenant: changed.Tenant, Campaign: changed.Campaign})
 	})
+	serveKillTransit(g)
 	go g.queue.Serve()
 }
 
@@ -154,7 +155,7 @@ func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResu
 	if spec.Id, err = runID(spec.Id); err != nil {
 		return nil, err
 	}
-	if err := checkSpec(spec, g.node.Settings.AllowInline); err != nil {
+	if err := checkSpec(spec, who.roster.config, g.node.Settings.AllowInline); err != nil {
 		return nil, err
 	} else if !canQueue(spec) {
 		return nil, invalid("only a run with a command can be queued")
@@ -377,7 +378,10 @@ func (e *execution) queueInstead(ctx context.Context, failed error) (*api.RunRes
 	refusal, _ := errors.AsType[refused](failed)
 	spec := e.overflow
 	g, tenant := e.gateway, e.caller.roster.tenants[e.Request.Spec.Tenant]
-	if spec == nil || !api.WorkersAreBusy(refusal.GetQuota()) || e.parks && !hasRoomToWait(tenant.Name, spec) {
+	if spec != nil && refusal.Refusal != nil && e.transit.Killed() { // or its client would send it again
+		receipt, err := endInTransit(ctx, g, e.transit)
+		return &api.RunResult{Id: spec.Id, Receipt: receipt}, err
+	} else if spec == nil || !api.WorkersAreBusy(refusal.GetQuota()) || e.parks && !hasRoomToWait(tenant.Name, spec) {
 		return nil, failed
 	}
 	if err := g.checkQueueing(e.caller, tenant, spec); err != nil {
@@ -385,7 +389,11 @@ func (e *execution) queueInstead(ctx context.Context, failed error) (*api.RunRes
 	}
 	if _, err := g.askScheduler(ctx, tenant.Name, &pb.QueueCall{Call: &pb.QueueCall_Add{Add: spec}, Unhurried: e.parks}); err != nil {
 		return nil, err
-	} else if e.parks {
+	}
+	if g.transit.Leave(e.transit); e.transit.Killed() { // it has its receipt, and need not wait for its turn to say so
+		_, _ = g.findQueued(ctx, queue.Place{Tenant: tenant.Name}, &pb.FindQueued{Run: spec.Id, Kill: true})
+	}
+	if e.parks {
 		return nil, errStored
 	}
 	return e.awaitQueued(ctx)

@@ -49,6 +49,30 @@ var outcomeFilters = map[string]func(*api.Receipt) bool{
 	"dry_run":        (*api.Receipt).DryRunSucceeded,
 }
 
+// selection returns one that has at least the runs that match, or nil if that takes about all.
+func (f *runFilter) selection() *pb.Selection {
+	only := &pb.Selection{Tenant: f.tenant, BeforeUnixNs: &f.request.SinceUnixNs} // an earlier one ends the list
+	switch outcome := f.request.Outcome; {
+	case f.request.LostOn != "":
+		only.Traits = []pb.Selection_Trait{pb.Selection_CONFLICTED}
+	case outcome == "" && f.tenant == "":
+		return nil
+	default:
+		only.Traits = outcomeTraits[outcome]
+	}
+	return only
+}
+
+var outcomeTraits = map[string][]pb.Selection_Trait{
+	"":               {pb.Selection_COMMITTED, pb.Selection_FAILED, pb.Selection_KILLED, pb.Selection_DRY_RUN},
+	api.Committed:    {pb.Selection_COMMITTED},
+	api.Aborted:      {pb.Selection_FAILED, pb.Selection_DRY_RUN},
+	api.Killed:       {pb.Selection_KILLED},
+	"failed":         {pb.Selection_FAILED, pb.Selection_KILLED},
+	"failed_aborted": {pb.Selection_FAILED},
+	"dry_run":        {pb.Selection_DRY_RUN},
+}
+
 func newRunFilter(request *api.ListRunsRequest, tenant string) (*runFilter, error) {
 	f := &runFilter{request, tenant, int(min(cmp.Or(request.Limit, defaultListLimit), maxListedRuns)), place{head: math.MaxUint64}}
 	if outcomeFilters[request.Outcome] == nil {
@@ -100,9 +124,11 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Respo
 		found = found[:min(len(found), filter.limit+1)]
 	}
 	newest, reached := min(position.Head, filter.before.head), int64(math.MaxInt64)
-	err := backwards(newest, math.MaxUint64, func(first, last uint64) (enough bool, err error) {
-		for end, err := range g.stores.At(who.tenant, last).Ends(ctx, first, position.Index) {
-			if err != nil { // part of the range may be read again
+	only, seen := filter.selection(), 0
+	err := backwardsAmong(ctx, view{g.stores.At(who.tenant, newest), who}, only, func(first, last uint64) (enough bool, err error) {
+		seen += rangeCost
+		for end, err := range g.stores.At(who.tenant, last).EndsOf(ctx, first, position.Index, only) {
+			if seen++; err != nil { // part of the range may be read again
 				found = slices.DeleteFunc(found, func(end *pb.End) bool { return end.Head <= last })
 				return false, err
 			}
@@ -121,7 +147,7 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Respo
 			list.Next, list.ReachedUnixNs = placeOf(found[len(found)-1]).String(), found[len(found)-1].Receipt.EndedUnixNs
 		case reached < filter.request.SinceUnixNs:
 			return true, nil
-		case first > 0 && newest-first >= scanLimit+uint64(filter.limit):
+		case first > 0 && seen >= scanLimit+filter.limit:
 			list.Next, list.ReachedUnixNs = place{head: first}.String(), reached
 		}
 		return list.Next != "", nil
@@ -134,6 +160,9 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Respo
 	}
 	return err
 }
+
+// rangeCost is about how many runs could be looked through in the time of one call to a store.
+const rangeCost = 64
 
 // listedBytes is the size at which a page of receipts ends.
 const listedBytes = 16 << 20

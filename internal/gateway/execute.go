@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
+	"github.com/branchyard/branchyard/internal/gateway/transit"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -49,6 +50,8 @@ type execution struct {
 	// queued is set if the run comes from the durable queue. overflow is what to put there if the workers have no room.
 	queued   *queue.Start
 	overflow *api.RunSpec
+	// transit is set with overflow.
+	transit *transit.Request
 	// parks says that the caller waits for that by itself, once run has returned errStored.
 	parks bool
 }
@@ -70,7 +73,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	if spec.Id, err = runID(spec.Id); err != nil {
 		return nil, err
 	}
-	if err := checkSpec(spec, g.node.Settings.AllowInline); err != nil {
+	if err := checkSpec(spec, who.roster.config, g.node.Settings.AllowInline); err != nil {
 		return nil, err
 	}
 	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
@@ -90,21 +93,24 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
-		return &execution{
+		return enterTransit(&execution{
 			gateway: g, caller: who, overflow: overflow, doubt: g.doubt(tenant.Name, spec.Id, refusal),
 			Run: dispatch.Run{Kind: kind, Resent: request.Resent, Request: pb.Execute{Spec: named, Detach: request.Detach}},
-		}, nil
+		}), nil
 	}
 	spec.Tenant = tenant.Name
-	return &execution{gateway: g, caller: who, overflow: overflow, place: place, Run: dispatch.Run{Kind: kind, Resent: request.Resent, Request: pb.Execute{
+	return enterTransit(&execution{gateway: g, caller: who, overflow: overflow, place: place, Run: dispatch.Run{Kind: kind, Resent: request.Resent, Request: pb.Execute{
 		Spec: spec, Detach: request.Detach, Operator: operator, Reviewed: who.operator && spec.Apply != nil, ConfigEpoch: who.roster.config.Epoch,
 		MayQueue: overflow != nil,
-	}}}, nil
+	}}}), nil
 }
 
 func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 	metrics := e.gateway.metrics
 	metrics.waiting.Inc()
+	if e.transit != nil {
+		defer e.gateway.transit.Leave(e.transit)
+	}
 	result, err := e.answer(ctx)
 	if _, taken := errors.AsType[dispatch.TakenError](err); taken && e.queued == nil {
 		result, err = e.joinTaken(ctx)
@@ -225,9 +231,9 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 // send offers the run to a worker. If that one's disk is full, it tries the others, each at most once.
 func (e *execution) send(ctx context.Context, request *pb.Execute, full ...string) (*pb.Executed, error) {
 	g, tenant := e.gateway, e.Request.Spec.Tenant
-	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator}.NeedsSandbox(e.Request.Spec)
+	needs := needOf(request, access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator})
 	place := func() *worker {
-		return g.placer.placeAway(time.Now(), tenant, sandbox, request.LostWorker, slices.Concat(full, e.declined))
+		return g.placer.placeAway(time.Now(), tenant, needs, request.LostWorker, slices.Concat(full, e.declined))
 	}
 	target := place()
 	for soon := g.contact.soon(); target == nil; target = place() {
@@ -261,6 +267,16 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 		}
 	}
 	return executed, err
+}
+
+func needOf(request *pb.Execute, rules access.Rules) need {
+	switch {
+	case !rules.NeedsSandbox(request.Spec):
+		return needsLittle
+	case len(rules.Tenant.GetCheckSetup()) > 0 && !request.Detach:
+		return needsSetup
+	}
+	return needsSandbox
 }
 
 func (e *execution) resultOfEnd(ctx context.Context, end *pb.End) (*api.RunResult, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -44,7 +45,7 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 	}
 	e := &export{view: v, stream: stream, entriesOnly: request.EntriesOnly}
 	if entry.Kind == pb.Entry_FILE {
-		err = e.file(ctx, path, entry)
+		err = e.file(ctx, path, entry, false)
 	} else {
 		err = walkDirs(ctx, path, e.dir)
 	}
@@ -75,20 +76,41 @@ func (e *export) dir(ctx context.Context, dir string, descend func(string) error
 		}
 		return e.EntriesWithContent(ctx, dir)
 	}
+	changed := sync.OnceValues(func() (bool, error) { return e.changedSinceBuilt(ctx, dir) })
 	return patientlyEach(ctx, entries, func(entry *pb.Entry) error {
 		switch path := keys.Child(dir, entry.Name); {
 		case !e.shows(path, entry):
 			return nil
+		case entry.Kind == pb.Entry_FILE && entry.Age.GetBuilt():
+			dirChanged, err := changed()
+			if err != nil {
+				return err
+			}
+			return e.file(ctx, path, entry, dirChanged)
 		case entry.Kind == pb.Entry_FILE:
-			return e.file(ctx, path, entry)
+			return e.file(ctx, path, entry, false)
 		default:
 			return descend(path)
 		}
 	})
 }
 
-func (e *export) file(ctx context.Context, path string, entry *pb.Entry) (err error) {
+// changedSinceBuilt asks the removed names too, which a backup leaves out.
+func (e *export) changedSinceBuilt(ctx context.Context, dir string) (bool, error) {
+	var folder filetime.Folder
+	names := func(ctx context.Context) iter.Seq2[*pb.Entry, error] { return e.EntriesEver(ctx, dir) }
+	err := patientlyEach(ctx, names, func(entry *pb.Entry) error {
+		if entry.StandsForRemoved || e.caller.rules.CanSee(keys.Child(dir, entry.Name)) {
+			folder.Add(entry)
+		}
+		return nil
+	})
+	return folder.ChangedSinceBuilt(), err
+}
+
+func (e *export) file(ctx context.Context, path string, entry *pb.Entry, dirChanged bool) (err error) {
 	file := &api.File{Entry: publicEntry(path, entry)}
+	file.Entry.DirectoryChanged = dirChanged
 	switch {
 	case e.entriesOnly:
 		file.Entry.Sha256, err = hashOf(ctx, e.Snapshot, path, entry)

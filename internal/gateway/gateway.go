@@ -22,6 +22,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/gateway/historyid"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
+	"github.com/branchyard/branchyard/internal/gateway/transit"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -36,6 +37,7 @@ const (
 // gateway implements apiconnect.BranchyardHandler.
 type gateway struct {
 	dispatch.Finder
+	*archives
 	node    *node.Node
 	link    *leaderclient.Link
 	stores  *storeclient.Client
@@ -64,6 +66,7 @@ type gateway struct {
 	attached   sync.Map    // of *execution to *pb.Execute: the requests whose callers wait
 	handedOver atomic.Bool // it has been drained, and others have all of those
 	reserved   reservedImports
+	transit    transit.Requests
 	ownRuns    sync.RWMutex // each holds it shared
 }
 
@@ -84,6 +87,7 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {
 		return g.ask(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
 	}}
+	g.archives = newArchives(g)
 	g.roster.Store(newRoster(g.link.Config()))
 	g.contact = keepContact(ctx, g.link)
 

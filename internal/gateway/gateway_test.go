@@ -59,7 +59,7 @@ func TestARunIsOfferedOnceToEachWorkerWhoseDiskIsFull(t *testing.T) {
 	var full []string
 	// Each answer is slow enough for the rests of the earlier workers to be over.
 	for now, spare := time.Unix(1000, 0), true; spare; now = now.Add(failover.Cooldown) {
-		w := p.place(now, "tenant", true, full...)
+		w := p.place(now, "tenant", needsSandbox, full...)
 		if slices.Contains(full, w.name) {
 			t.Fatalf("worker %s was tried again after %d", w.name, len(full))
 		}
@@ -84,7 +84,7 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	place := func(tenant string) map[string]int {
 		counts := map[string]int{}
 		for range 100 {
-			counts[p.place(now, tenant, true).name]++
+			counts[p.place(now, tenant, needsSandbox).name]++
 		}
 		return counts
 	}
@@ -93,17 +93,17 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 			t.Errorf("the %s tenant's runs went to %v", tenant, got)
 		}
 	}
-	p.rest(now, p.place(now, "third", true))
+	p.rest(now, p.place(now, "third", needsSandbox))
 	if got := place("fourth"); len(got) != 1 {
 		t.Errorf("with one worker resting, runs went to %v", got)
 	}
 	if now = now.Add(failover.Cooldown); len(place("fifth")) != 2 {
 		t.Error("the worker did not come back")
 	}
-	behind := p.place(now, "sixth", true)
+	behind := p.place(now, "sixth", needsSandbox)
 	p.release(now, behind, "sixth", true)
 	for range 2 {
-		if p.place(now, "sixth", true) == behind {
+		if p.place(now, "sixth", needsSandbox) == behind {
 			t.Errorf("one of a tenant's first runs went to %s, which is behind", behind.name)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -16,31 +15,13 @@ import (
 )
 
 const (
-	// scanLimit is how many versions a listing of runs looks through, and scanPatience for how long a page of a log does.
+	// scanLimit is how many runs a listing looks through, and scanPatience for how long a page of a log does.
 	scanLimit    = 64 * keys.HistoryBlock
 	scanPatience = readPatience * 2 / 3
 	maxLogLimit  = 10_000
 	// commitPageBytes is the size at which a page of commits ends.
 	commitPageBytes = 4 * batchBytes
 )
-
-// backwards reads ranges that cover up to count versions from newest down, small ones first, until read has enough.
-// Where the kept history starts inside a range, shorter ones close in on its start, and the walk ends there.
-func backwards(newest, count uint64, read func(first, last uint64) (enough bool, err error)) error {
-	longest := uint64(keys.HistoryBlock)
-	for last, length := newest, uint64(128); length > 0 && newest-last < count; length = longest {
-		first := last - min(last, length-1)
-		switch enough, err := read(first, last); {
-		case errors.Is(err, storeclient.ErrCollected):
-			longest = (last - first + 1) / 2
-		case err != nil || enough || first == 0:
-			return err
-		default:
-			last = first - 1
-		}
-	}
-	return nil
-}
 
 // unlessCollected lets a walk back through history end quietly where the history does.
 func unlessCollected(err error) error {
@@ -77,6 +58,17 @@ func (p *commitPage) wants(end *pb.End) bool {
 	p.seen++
 	p.ended = p.ended || end.Commit.Version <= r.After || r.SinceUnixNs != nil && stamp < *r.SinceUnixNs
 	return !p.ended && !end.Receipt.Bookkeeping && (r.Tenant == "" || r.Tenant == end.Receipt.Tenant) && (r.BeforeUnixNs == nil || stamp < *r.BeforeUnixNs)
+}
+
+// selection returns one that has the commits that the page wants or would end at, or nil if that takes about all.
+func (p *commitPage) selection() *pb.Selection {
+	switch r := p.request; {
+	case r.Tenant != "":
+		return &pb.Selection{Tenant: r.Tenant, Traits: []pb.Selection_Trait{pb.Selection_COMMITTED}, BeforeUnixNs: r.SinceUnixNs}
+	case r.BeforeUnixNs != nil && r.SinceUnixNs == nil:
+		return &pb.Selection{BeforeUnixNs: r.BeforeUnixNs}
+	}
+	return nil
 }
 
 func (p *commitPage) add(commit *api.Commit) {
@@ -157,7 +149,7 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 			}
 			break
 		}
-		if !wasDir {
+		if !wasDir && request.Tenant == "" { // a tenant may have made few of a file's versions
 			if err := g.logFile(ctx, v, path, page); err != nil || page.seen > 0 {
 				return page.list(history.Id, v.caller.position.GetHorizon()), unlessCollected(err)
 			}
@@ -207,9 +199,10 @@ func (g *gateway) logFile(ctx context.Context, v view, path string, page *commit
 
 // logByScan looks through the history.
 func (g *gateway) logByScan(ctx context.Context, v view, dir string, page *commitPage) error {
-	return backwards(v.Version, math.MaxUint64, func(first, last uint64) (enough bool, err error) {
+	only := page.selection()
+	return backwardsAmong(ctx, v, only, func(first, last uint64) (enough bool, err error) {
 		var ends []*pb.End
-		for end, err := range g.stores.At(v.Tenant, last).History(ctx, max(first, 1), false) {
+		for end, err := range g.stores.At(v.Tenant, last).CommitsOf(ctx, max(first, 1), only) {
 			if err != nil {
 				return false, err
 			}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -14,7 +15,15 @@ func (i *importer) giveAge(m *pb.Mutation, file *uploaded, old *pb.Entry, oldHas
 	case m == nil || m.Op != pb.Mutation_PUT_FILE || !upgrade.Complete(i.gateway.currentRoster().config):
 	case !m.Creates && !m.Retypes && bytes.Equal(oldHash, m.Body.Sha256):
 		m.Age, m.MtimeNs = filetime.StampOf(old).Age(old.Age.GetBuilt()), old.MtimeNs
-	case file.built:
-		m.Age = &pb.Age{Built: true}
+	default:
+		m.Age = file.age
 	}
+}
+
+// ageOf returns nil for a file that is not built.
+func ageOf(file *api.ImportFile) *pb.Age {
+	if !file.Built {
+		return nil
+	}
+	return &pb.Age{Built: true, FillsTarget: file.FillsTarget, DirectoryChanged: file.DirectoryChanged}
 }

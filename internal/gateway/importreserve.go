@@ -24,7 +24,20 @@ import (
 // ticketLife is how long a client has to open its second call.
 const ticketLife = 10 * time.Second
 
-var errNotSent = errors.New("the import reserved its paths, and was not sent")
+var (
+	errLetGo   = errors.New("the import has let its reservation go")
+	errNotSent = errors.New("the import reserved its paths, and was not sent")
+)
+
+// whyUnsent returns how a caller's unused reservation ends. A client of 0.5 whose stream breaks looks for its import
+// under another id only if this run was lost, so it must still be told that.
+func whyUnsent(who *caller) error {
+	const knowsClosed = 6
+	if who.release < knowsClosed {
+		return errNotSent
+	}
+	return errLetGo
+}
 
 // reservedImports has the runs that wait for their second call.
 type reservedImports struct {
@@ -48,7 +61,7 @@ func (r *reservedImports) take(ticket uint64) *ownRun {
 // abandon ends a run, unless it is nil or has ended.
 func (r *ownRun) abandon() {
 	if r != nil && !r.over {
-		_, _ = r.finish(errNotSent) // if that fails, the run ends with the gateway's lease
+		_, _ = r.finish(r.unsent) // if that fails, the run ends with the gateway's lease
 	}
 }
 
@@ -62,6 +75,7 @@ func (g *gateway) reserveImport(ctx context.Context, id string, wanted *api.Impo
 	if run == nil {
 		return &api.ImportResult{Receipt: receipt}, err
 	}
+	run.unsent = whyUnsent(callerOf(ctx))
 	waiting, stop := context.WithCancel(run.lease)
 	defer stop()
 	defer context.AfterFunc(ctx, stop)()

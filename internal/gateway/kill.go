@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -65,12 +66,18 @@ func (g *gateway) findRunToKill(ctx context.Context, who *caller, fence *pb.Fenc
 	if who.operator {
 		tenant = ""
 	}
-	if err := g.killDurable(ctx, who, fence, id); err != nil {
-		return nil, nil, err
-	}
-	unsure := g.killQueued(ctx, fence, id, tenant)
-	if end, live, err = g.findRun(ctx, who, id); err == nil {
-		return end, live, nil
+	var unsure error
+	for inTransit := true; inTransit && unsure == nil; { // it may pass between its gateway and a worker just as each is asked
+		who, inTransit, unsure = killInTransit(ctx, g, who, &pb.Queued{Run: id, Tenant: tenant, Fence: fence})
+		if err := g.killDurable(ctx, who, fence, id); err != nil {
+			return nil, nil, err
+		}
+		unsure = cmp.Or(g.killQueued(ctx, fence, id, tenant), unsure)
+		if end, live, err = g.findRun(ctx, who, id); err == nil {
+			return end, live, nil
+		} else if inTransit && !sleep.For(ctx, retryDelay) {
+			return nil, nil, ctx.Err()
+		}
 	}
 	killed, failed := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_Kill{Kill: &pb.Kill{Run: id, Tenant: tenant}}})
 	if receipt := killed.GetReceipt(); receipt != nil {
@@ -84,7 +91,8 @@ func (g *gateway) killTenant(ctx context.Context, who *caller, fence *pb.Fence, 
 		return err
 	}
 	// Queued runs go first, or they would start in the places of the live ones.
-	unsure := g.cancelDurable(ctx, who, fence, name)
+	who, _, unsure := killInTransit(ctx, g, who, &pb.Queued{Tenant: name, Fence: fence})
+	unsure = cmp.Or(g.cancelDurable(ctx, who, fence, name), unsure)
 	unsure = cmp.Or(g.killQueued(ctx, fence, "", name), unsure)
 	killed, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_Kill{Kill: &pb.Kill{Tenant: name}}})
 	// A superseded kill may be a late copy, and must end nothing. But the other may have left it nothing to end.

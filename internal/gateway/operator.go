@@ -63,6 +63,11 @@ func (g *gateway) Configure(ctx context.Context, request *api.ConfigureRequest) 
 	change := &pb.Configure{
 		DrainNode: request.DrainNode, RemoveNode: request.RemoveNode, KeepVersions: request.KeepVersions, CommittedBytes: request.CommittedBytes,
 	}
+	if age := request.KeepAge; age != nil && (age.Seconds == 0 || request.KeepVersions != nil) {
+		return nil, invalid("keep_age needs its seconds, and takes the place of keep_versions")
+	} else if age != nil {
+		change.KeepVersions, change.KeepSeconds = &age.Versions, age.Seconds
+	}
 	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, subject), change)
 }
 
@@ -71,6 +76,6 @@ func (g *gateway) Verify(ctx context.Context, _ *api.Empty) (*api.VerifyReport, 
 	if err := who.mustBeOperator("verify the cluster"); err != nil {
 		return nil, err
 	}
-	defer g.pin(who, who.position.Head, 0)()
+	defer g.pinForVerify(who, who.position.GetHorizon())()
 	return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)
 }

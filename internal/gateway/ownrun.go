@@ -38,6 +38,8 @@ type ownRun struct {
 	over  bool
 	// takenOver says that an earlier try had the run.
 	takenOver bool
+	// unsent is why a run that reserved ends, if no import uses it.
+	unsent error
 }
 
 // An ownRequest asks for an ownRun.
@@ -120,6 +122,8 @@ func (r *ownRun) finish(err error) (*api.Receipt, error) {
 		verdict.Detail = fmt.Sprintf("Another commit changed %q meanwhile. Look at it, and try again.", lost.conflicts[0].Path)
 	} else if landed, ok := errors.AsType[alreadyLanded](err); ok {
 		verdict.Reason, verdict.Detail, err = api.ReasonAlreadyDone, landed.Error(), nil
+	} else if errors.Is(err, errLetGo) {
+		verdict.Reason, verdict.Detail, err = api.ReasonClosed, "This run only reserved paths for an import, which went on in another run or was given up.", nil
 	} else {
 		explain(verdict, err)
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
@@ -36,6 +38,16 @@ type worker struct {
 	client *rpc.Client
 	load   *admission.Target // guarded by the placer's mutex
 }
+
+// A need is what a run takes of a worker.
+type need uint8
+
+const (
+	needsLittle need = iota
+	needsSandbox
+	// It also takes the result of its tenant's set-up step. That is only for a run which is counted until it ends.
+	needsSetup
+)
 
 func newPlacer(self string, peers *rpc.Pool) *placer {
 	return &placer{self: self, peers: peers, cursors: map[string]int{}}
@@ -81,14 +93,14 @@ func (p *placer) update(config *pb.Config) {
 }
 
 // place returns a worker other than those named, which the caller must release, or nil if none answers.
-func (p *placer) place(now time.Time, tenant string, sandbox bool, except ...string) (w *worker) {
+func (p *placer) place(now time.Time, tenant string, needs need, except ...string) (w *worker) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !sandbox && len(except) == 0 {
+	if needs == needsLittle && len(except) == 0 {
 		w = p.bundler.place(now)
 	}
 	if w == nil {
-		w = p.spread(now, tenant, except)
+		w = p.spread(now, tenant, needs, except)
 	}
 	if w != nil {
 		w.load.Add(tenant)
@@ -97,29 +109,33 @@ func (p *placer) place(now time.Time, tenant string, sandbox bool, except ...str
 }
 
 // placeAway is place for a run that should go to the worker named lost only if no other answers. That may be empty.
-func (p *placer) placeAway(now time.Time, tenant string, sandbox bool, lost string, except []string) *worker {
+func (p *placer) placeAway(now time.Time, tenant string, needs need, lost string, except []string) *worker {
 	if lost != "" {
-		if w := p.place(now, tenant, sandbox, append(slices.Clip(except), lost)...); w != nil {
+		if w := p.place(now, tenant, needs, append(slices.Clip(except), lost)...); w != nil {
 			return w
 		}
 	}
-	return p.place(now, tenant, sandbox, except...)
+	return p.place(now, tenant, needs, except...)
 }
 
-func (p *placer) spread(now time.Time, tenant string, except []string) *worker {
+func (p *placer) spread(now time.Time, tenant string, needs need, except []string) *worker {
 	cursor, found := p.cursors[tenant]
 	if !found {
 		cursor = rand.IntN(1 << 20)
 	}
 	p.cursors[tenant] = cursor + 1
-	i := admission.Spread(now, tenant, cursor, len(p.workers), func(i int) *admission.Target {
+	target := func(i int) *admission.Target {
 		if w := p.workers[i]; w.client.Available(now) && !slices.Contains(except, w.name) {
 			return w.load
 		}
 		return nil
-	})
+	}
+	i := admission.Spread(now, tenant, cursor, len(p.workers), target)
 	if i < 0 {
 		return nil
+	} else if needs == needsSetup {
+		rank := func(i int) uint64 { return xxhash.Sum64String(p.workers[i].name + "/" + tenant) }
+		i = admission.Home(now, tenant, i, len(p.workers), target, rank)
 	}
 	return p.workers[i]
 }

@@ -76,7 +76,7 @@ func (p queuePorts) Tenant(name string) (*api.Tenant, bool) {
 func (p queuePorts) Window() int { return max(p.g.currentRoster().window, 1) }
 
 func (p queuePorts) Check(_ string, spec *api.RunSpec) error {
-	err := checkSpec(spec, p.g.node.Settings.AllowInline)
+	err := checkSpec(spec, p.g.currentRoster().config, p.g.node.Settings.AllowInline)
 	if err == nil && spec.Id != "" {
 		_, err = runID(spec.Id)
 	}

@@ -64,13 +64,14 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 }
 
 func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, request *api.ReplayRequest, steps chan<- *step) error {
-	left, err := g.changedFiles(ctx, who, end, request.ForGit)
+	left, others, err := g.changedFiles(ctx, who, end, request.ForGit)
 	seesChange := slices.ContainsFunc(left, func(f changedFile) bool { return f.note == nil || who.rules.SeesContextChange(f.path) })
 	for err == nil && len(left) > 0 {
 		count := min(len(left), stepFiles)
 		next := &step{at: g.stores.At(who.tenant, end.Commit.Version), files: left[:count], ready: make(chan struct{})}
 		if left = left[count:]; len(left) == 0 {
-			if next.commit = publicCommit(who, end, nil); seesChange {
+			next.commit = publicCommit(who, end, nil)
+			if next.commit.ChangesOmitted = others; seesChange {
 				next.commit.Message, next.commit.Author = end.Receipt.Message, end.Receipt.Author
 			}
 		}

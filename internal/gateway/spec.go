@@ -12,9 +12,11 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // checkRunID accepts an id that is short, and safe to print and to pass as an argument.
@@ -43,8 +45,8 @@ func checkMessage(message string) error {
 	return limits.Check("a commit message's size", int64(len(message)), limits.MessageText)
 }
 
-// checkSpec refuses what no worker could run.
-func checkSpec(spec *api.RunSpec, allowInline bool) error {
+// checkSpec refuses what no worker could run, or some worker would misread.
+func checkSpec(spec *api.RunSpec, config *pb.Config, allowInline bool) error {
 	kinds := 0
 	for _, set := range [...]bool{len(spec.Command) > 0, len(spec.InlineScript) > 0, spec.Apply != nil, spec.Revert != nil, len(spec.Effects) > 0, spec.Open} {
 		if set {
@@ -58,6 +60,8 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 		return invalid("only a command or an open branch can start from a snapshot")
 	case spec.Resume && (len(spec.Command) == 0 || spec.MaxAttempts == 1):
 		return invalid("resume goes with a command that may start again: it needs more than one attempt")
+	case spec.Mend && len(spec.RepairCommand) == 0:
+		return invalid("a run's mend goes with a repair command. An agent or an open branch asks to mend when it submits or commits")
 	case spec.Open && spec.Stdin != nil:
 		return invalid("an open branch has no input: give it to each command")
 	case spec.AutoApply != nil && (len(spec.Command) == 0 || spec.AutoApply.Run != ""):
@@ -72,6 +76,9 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 		return invalid("a command and its environment cannot hold a NUL byte")
 	case slices.ContainsFunc(spec.Env, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 }):
 		return invalid("each environment variable must be NAME=VALUE")
+	}
+	if err := upgrade.CheckRun(config, spec); err != nil {
+		return invalid("%v", err)
 	}
 	if len(spec.Apply.GetImported()) > 0 {
 		return invalid("only a gateway may set apply.imported: use the call Import")

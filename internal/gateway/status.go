@@ -25,7 +25,8 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 		inspected = &pb.Response{Config: g.link.Config(), Use: g.link.Use()}
 	}
 	config := inspected.Config
-	status.Head, status.KeepVersions = inspected.Head, config.GetKeepVersions()
+	status.Head = inspected.Head
+	describeRetention(config, status)
 
 	use := map[string]*pb.TenantUse{}
 	for _, used := range inspected.Use {
@@ -44,6 +45,7 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 		return status, nil
 	}
 
+	status.Archives = g.Lags(ctx, inspected)
 	beats := map[string]*pb.Heartbeat{}
 	for _, beat := range inspected.Heartbeats {
 		beats[beat.Node.GetName()] = beat
@@ -56,6 +58,7 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 			Note:   cmp.Or(n.Stall, beat.GetNote()), CpuUs: beat.GetCpuUs(), DiskLow: beat.GetDiskLow(), Zone: n.Zone, Cores: n.Cores,
 		})
 	}
+	status.Warnings = warningsOf(config, beats)
 	g.markExited(ctx, status.Nodes)
 	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
 		return cmp.Or(slices.Index(identity.Roles, a.Role)-slices.Index(identity.Roles, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))

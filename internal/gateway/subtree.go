@@ -47,6 +47,9 @@ func (g *gateway) logDirectory(ctx context.Context, v view, dir string, empty *c
 	names := &recentNames{keep: keptNames, onLarge: sync.OnceFunc(func() {
 		start(func(page *commitPage) error { return g.logByScan(ctx, v, dir, page) })
 	})}
+	if empty.request.Tenant != "" { // the scan then looks only at that tenant's commits
+		names.onLarge()
+	}
 	start(func(page *commitPage) error {
 		if err := names.gather(ctx, v, dir); err != nil {
 			return err
@@ -88,6 +91,8 @@ func (r *recentNames) gather(ctx context.Context, v view, top string) error {
 		for entry, err := range v.EntriesEver(ctx, dir) {
 			if err != nil {
 				return err
+			} else if entry.StandsForRemoved {
+				continue
 			}
 			path, isDir := keys.Child(dir, entry.Name), entry.Kind == pb.Entry_DIRECTORY || entry.Mode == syscall.S_IFDIR
 			if r.add(v, path, entry, isDir); isDir && v.caller.rules.CanSee(path) {

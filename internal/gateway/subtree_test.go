@@ -15,7 +15,7 @@ func TestALogByNamesIsTheLogByScan(t *testing.T) {
 	c.Grow(400)
 	g, who := &gateway{stores: c.Client}, &caller{operator: true, roster: &roster{}, rules: access.Rules{Tenant: &api.Tenant{}, Operator: true}}
 	at := func(version uint64) view { return view{c.Client.At("tenant", version), who} }
-	for _, dir := range []string{"a", "b", "in"} {
+	for _, dir := range []string{"a", "b", "in", "hot"} {
 		want := &commitPage{request: &api.LogRequest{Limit: maxLogLimit}}
 		if err := g.logByScan(c.Context, at(c.Log.Head()), dir, want); err != nil || len(want.Commits) < 3 {
 			t.Fatalf("the scan of %s found %d commits, and %v", dir, len(want.Commits), err)

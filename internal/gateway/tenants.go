@@ -18,6 +18,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
 const (
@@ -47,6 +48,9 @@ func publicTenant(tenant *api.Tenant) *api.Tenant {
 	tenant.TokenHashes = nil
 	for i, secret := range tenant.Secrets {
 		tenant.Secrets[i], _, _ = strings.Cut(secret, "=")
+	}
+	for _, key := range tenant.HiddenKeys {
+		key.Value = ""
 	}
 	access.QuoteSettings(tenant)
 	return tenant
@@ -87,6 +91,11 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 				tenant.ProtoReflect().Clear(field)
 			}
 		}
+		if slices.ContainsFunc(fields, holdsSecrets) {
+			if err := secrets.Replace(tenant, changed.Secrets, changed.HiddenKeys); err != nil {
+				return invalid("%v", err)
+			}
+		}
 		tenant.Weight = max(tenant.Weight, 1)
 		return checkTenant(changed)
 	})
@@ -94,6 +103,10 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 		return nil, err
 	}
 	return publicTenant(tenant), nil
+}
+
+func holdsSecrets(field protoreflect.FieldDescriptor) bool {
+	return field.Name() == "secrets" || field.Name() == "hidden_keys"
 }
 
 // noteShadows lists, in a tenant that is being made, those that have ever had a message in a mailbox of its name.

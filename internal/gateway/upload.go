@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (
@@ -30,7 +31,7 @@ type uploaded struct {
 	expect []byte
 	merge  bool
 	order  uint32
-	built  bool
+	age    *pb.Age
 	size   uint64
 	data   []byte
 	spool  *os.File
@@ -107,7 +108,7 @@ func (u *upload) check(piece *api.ImportFile) (*uploaded, error) {
 	}
 	file := &uploaded{
 		path: path, delete: piece.Delete, mode: cmp.Or(piece.Mode, 0o644), expect: piece.ExpectSha256, merge: piece.Merge,
-		size: cmp.Or(piece.Size, uint64(len(piece.Data))), data: piece.Data, order: piece.Order, built: piece.Built,
+		size: cmp.Or(piece.Size, uint64(len(piece.Data))), data: piece.Data, order: piece.Order, age: ageOf(piece),
 	}
 	if file.mode&syscall.S_IFMT == 0 {
 		file.mode |= syscall.S_IFREG

@@ -126,6 +126,7 @@ func publicEntry(path string, entry *pb.Entry) *api.Entry {
 	public := &api.Entry{Path: api.QuotePath(path), Mode: entry.Mode, Size: entry.Size, Version: entry.Version, MtimeNs: entry.MtimeNs}
 	if entry.Kind == pb.Entry_FILE {
 		public.Built, public.Place = entry.Age.GetBuilt(), uint64(filetime.StampOf(entry).Place)
+		public.FillsTarget = entry.Age.GetFillsTarget()
 	}
 	if entry.Kind == pb.Entry_DIRECTORY {
 		public.Mode = syscall.S_IFDIR | 0o755

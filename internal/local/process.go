@@ -212,10 +212,29 @@ func (c *Cluster) stop(name string, grace time.Duration) error {
 
 // Signal signals a node, if it is running.
 func (c *Cluster) Signal(name string, signal syscall.Signal) error {
-	if pid := c.PID(name); pid != 0 {
-		if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
-			return fmt.Errorf("signalling %s: %w", name, err)
-		}
+	if err := signalHolder(func() int { return c.PID(name) }, signal); err != nil {
+		return fmt.Errorf("signalling %s: %w", name, err)
+	}
+	return nil
+}
+
+// signalHolder signals the process whose id holder returns, unless that is 0. The id may pass to another process
+// at any time, so it is asked for again once a pidfd pins down whose it is.
+func signalHolder(holder func() int, signal syscall.Signal) error {
+	pid := holder()
+	if pid == 0 {
+		return nil
+	}
+	process, err := os.FindProcess(pid)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = process.Release() }() // it only closes the pidfd
+	if holder() != pid {
+		return nil
+	}
+	if err := process.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
+		return err
 	}
 	return nil
 }

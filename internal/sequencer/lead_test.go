@@ -34,9 +34,9 @@ func (*lone) Beside(work func()) func() { return work }
 
 func (l *lone) Later(work, done func()) { l.jobs = append(l.jobs, work, done) }
 
-func (*lone) Reply(replies []ledger.Reply) {
-	for _, reply := range replies {
-		reply.To(reply.Response)
+func (*lone) Reply(landed []*ledger.Decided) {
+	for _, decided := range landed {
+		decided.Deliver()
 	}
 }
 
@@ -49,7 +49,7 @@ func (l *lone) tick() {
 // ask returns where the answer will appear.
 func (l *lone) ask(request *pb.Request) chan *pb.Response {
 	answer := make(chan *pb.Response, 1)
-	l.core.Handle(l.now, ledger.NewCall(request, func(response *pb.Response) { answer <- response }))
+	l.core.Handle(l.now, ledger.NewCall(request, func(response *pb.Response) { answer <- response.CloneVT() }))
 	l.tick()
 	return answer
 }

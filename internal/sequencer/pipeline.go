@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 )
 
@@ -72,14 +75,18 @@ func (c *Core) seal() {
 	c.config.Host.Later(work, done)
 }
 
+// entryBuffers has those of entries that Raft has copied.
+var entryBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // sealAndEncode returns the entry to log, or nil.
 func sealAndEncode(sealer *ledger.Sealer, decided *ledger.Decided) []byte {
 	sealer.Seal(decided)
 	if decided.Batch == nil {
 		return nil
 	}
-	data, err := decided.Batch.MarshalVT()
-	if err != nil {
+	size := decided.Batch.SizeVT()
+	data := slices.Grow((*entryBuffers.Get().(*[]byte))[:0], size)[:size]
+	if _, err := decided.Batch.MarshalToSizedBufferVT(data); err != nil {
 		panic("sequencer: a decided batch cannot be encoded: " + err.Error())
 	}
 	decided.Batch = nil

@@ -30,6 +30,7 @@ import (
 type group struct {
 	testing.TB
 	ctx       context.Context
+	shards    int
 	dir       string
 	authority pki.Credentials
 	members   []identity.Member
@@ -46,11 +47,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newGroup(t testing.TB) *group {
+func newGroup(t testing.TB) *group { return newGroupOf(t, 1) }
+
+func newGroupOf(t testing.TB, shards int) *group {
 	// The deadline only turns a hang into a failure.
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	g := &group{TB: t, ctx: ctx, dir: t.TempDir(), authority: must(pki.NewAuthority()), stops: map[string]func(){}}
+	g := &group{TB: t, ctx: ctx, shards: shards, dir: t.TempDir(), authority: must(pki.NewAuthority()), stops: map[string]func(){}}
 	for range 3 {
 		g.addMember()
 	}
@@ -70,7 +73,7 @@ func (g *group) addMember() identity.Member {
 
 func (g *group) open(member identity.Member) *node.Node {
 	settings := identity.Settings{Member: member, Sequencers: g.members, Credentials: must(g.authority.Issue(member.Name, member.Role, ""))}
-	settings.Shards = 1
+	settings.Shards = g.shards
 	n := must(node.Open(settings, filepath.Join(g.dir, member.Name), slog.New(slog.DiscardHandler)))
 	g.Cleanup(n.Close)
 	return n

@@ -85,7 +85,7 @@ func BenchmarkDecidingThread(b *testing.B) {
 				if data := sealAndEncode(leader.Sealer(), decided); data != nil {
 					log <- data
 				}
-				p.Reply(decided.Replies)
+				p.Reply([]*ledger.Decided{decided})
 			})
 		}
 		took := threadCPU() - began
@@ -109,6 +109,13 @@ func BenchmarkDecidingThread(b *testing.B) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.NextGC>>20), "heap-MiB")
+
+	runtime.GC() // sweeps the garbage
+	cpu = goruntime.CPU()
+	runtime.GC()
+	b.ReportMetric((goruntime.CPU()-cpu).Seconds()*1000, "collection-ms")
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapObjects), "live-objects")
 
 	snapshot := digestOf(b, state)
 	b.Logf("replies %x, snapshot %x", replies.Load(), snapshot)

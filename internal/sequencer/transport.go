@@ -28,6 +28,8 @@ const (
 	partBytes        = 1 << 20
 	partTimeout      = 30 * time.Second
 	maxTransferBytes = 16 << 30
+	// Larger buffers are dropped after use, so that one big entry does not pin its size.
+	keptBuffer = 4 << 20
 )
 
 type send struct {
@@ -99,7 +101,7 @@ func (p *process) sendLoop() {
 }
 
 func (p *process) transmit(address string, envelope consensus.Envelope) {
-	encoded, err := encodeEnvelope(envelope)
+	encoded, err := encodeEnvelope(envelope, &p.sending)
 	if err != nil {
 		p.stop(err)
 		return
@@ -109,7 +111,7 @@ func (p *process) transmit(address string, envelope consensus.Envelope) {
 
 // transmitLarge is transmit for an envelope of which no copy may be sent until this one has arrived or been lost.
 func (p *process) transmitLarge(s send) {
-	encoded, err := encodeEnvelope(s.envelope)
+	encoded, err := encodeEnvelope(s.envelope, new([]byte))
 	if err != nil {
 		p.stop(err)
 		return
@@ -128,7 +130,7 @@ func (p *process) Transfer(address string, envelope consensus.Envelope, done fun
 }
 
 func (p *process) sendParts(to *rpc.Client, envelope consensus.Envelope) error {
-	encoded, err := encodeEnvelope(envelope)
+	encoded, err := encodeEnvelope(envelope, new([]byte))
 	if err != nil {
 		return err
 	}
@@ -147,6 +149,21 @@ func (p *process) sendParts(to *rpc.Client, envelope consensus.Envelope) error {
 		offset += len(piece)
 	}
 	return nil
+}
+
+// knockOnLateLeader tells a leader that has crashed from one that is slow or cut off, since its machine refuses connections.
+func (p *process) knockOnLateLeader() {
+	address := p.core.group.LateLeader()
+	if address == "" || p.knocking {
+		return
+	}
+	p.knocking = true
+	var gone bool
+	p.Later(func() { gone = p.node.Peers.To(address).Gone(p.ctx) }, func() {
+		if p.knocking = false; gone {
+			p.core.group.NoteGone(address)
+		}
+	})
 }
 
 func (p *process) servePeers() {
@@ -184,14 +201,18 @@ func (p *process) receive(encoded *pb.RaftEnvelope) error {
 	return nil
 }
 
-func encodeEnvelope(envelope consensus.Envelope) (*pb.RaftEnvelope, error) {
-	encoded := &pb.RaftEnvelope{Stamp: envelope.Stamp}
+// encodeEnvelope's result is good until its buffer is used again.
+func encodeEnvelope(envelope consensus.Envelope, buffer *[]byte) (_ *pb.RaftEnvelope, err error) {
+	encoded, data := &pb.RaftEnvelope{Stamp: envelope.Stamp}, (*buffer)[:0]
 	for _, message := range envelope.Messages {
-		data, err := proto.Marshal(message)
-		if err != nil {
+		start := len(data)
+		if data, err = (proto.MarshalOptions{}).MarshalAppend(data, message); err != nil {
 			return nil, err
 		}
-		encoded.Messages = append(encoded.Messages, data)
+		encoded.Messages = append(encoded.Messages, data[start:])
+	}
+	if cap(data) <= keptBuffer {
+		*buffer = data
 	}
 	return encoded, nil
 }

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -98,5 +99,54 @@ func TestOtherReadsKeepUnchangedPathsCached(t *testing.T) {
 	}
 	if old := client.At("tenant", 2); old.Cached("changed", false) == nil || old.Cached("changed", true) != nil {
 		t.Error("a changed file should be cached at its old version, but not as current")
+	}
+}
+
+func TestAWorkersListingsAreThoseOfTheRows(t *testing.T) {
+	t.Parallel()
+	c, random := storetest.NewCluster(t, 2), rand.New(rand.NewPCG(2, 2))
+	client := follower(c)
+	all := func(entries iter.Seq2[*pb.Entry, error]) (listing []*pb.Entry) {
+		for entry, err := range entries {
+			ok(t, err)
+			listing = append(listing, entry)
+		}
+		return listing
+	}
+	for range 80 {
+		c.Grow(1)
+		for _, dir := range []string{"", "a", "b", "b/c", "in", "in/deep"} {
+			version := c.Log.Head() - random.Uint64N(min(c.Log.Head()+1, 6))
+			worker, plain := client.At("tenant", version), c.Client.At("tenant", version)
+			got, err := worker.List(c.Context, dir, false)
+			ok(t, err)
+			// No name sorts before the one that this starts after, and such a listing is never cached.
+			if want := all(plain.Entries(c.Context, dir, "\x00")); !slices.EqualFunc(got, want, (*pb.Entry).EqualVT) {
+				t.Fatalf("version %d: a worker lists %v in %q, and the rows %v", version, got, dir, want)
+			}
+			got, want := all(worker.EntriesEver(c.Context, dir)), all(plain.EntriesEver(c.Context, dir))
+			if !slices.EqualFunc(got, want, (*pb.Entry).EqualVT) {
+				t.Fatalf("version %d: a worker lists %v as ever in %q, and the stores %v", version, got, dir, want)
+			}
+		}
+	}
+}
+
+func TestRunsShareAnUnchangedListing(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	client := follower(c)
+	c.Publish(c.Log.AddFile("quiet/file", []byte("kept")))
+	for store := range 3 { // each store's change log starts here at the latest
+		c.AwaitShards(store, storetest.Shards)
+	}
+	first, err := client.At("tenant", 1).List(c.Context, "quiet", false)
+	ok(t, err)
+	for range 5 {
+		c.Publish(c.Log.AddFile("busy/file", []byte("new")))
+		later, err := client.At("tenant", c.Log.Head()).List(c.Context, "quiet", false)
+		if ok(t, err); &later[0] != &first[0] {
+			t.Fatalf("version %d has a listing of its own", c.Log.Head())
+		}
 	}
 }

@@ -30,6 +30,7 @@ const (
 // A read is one call that has no answer yet.
 type read struct {
 	tenant string
+	file   string // whose content it reads, if any
 	// brief is set if it takes microseconds, unless the disk is slow.
 	brief   bool
 	arrived time.Time
@@ -53,6 +54,7 @@ type readers struct {
 
 	mutex         sync.Mutex
 	queue         *fairqueue.Queue[*read]
+	lanes         lanes
 	running, long int       // goroutines, and those of them that are in a long read
 	since         time.Time // when the queue was last empty, or a goroutine last joined
 	parked        []*read
@@ -65,6 +67,7 @@ type readers struct {
 func newReaders(s *server) *readers {
 	return &readers{
 		wanted: make(chan time.Time, 1), server: s, limit: 2 * goruntime.Cores, queue: fairqueue.NewQueue[*read](fairqueue.Options{FIFO: s.node.Settings.FIFO}),
+		lanes:     lanes{width: max(1, goruntime.Cores/2), byFile: map[string]*lane{}},
 		scratches: sync.Pool{New: func() any { return new(replica.Scratch) }},
 	}
 }
@@ -155,13 +158,28 @@ func (r *readers) park(call *read) {
 	}
 }
 
+// next returns the read for a goroutine to try after its last one, or nil. It needs the mutex.
+func (r *readers) next(last *read) *read {
+	if last != nil {
+		if call := r.lanes.leave(last); call != nil {
+			return call
+		}
+	}
+	for r.queue.Len() > 0 {
+		if _, call, _ := r.queue.Pop(); r.lanes.enter(call) {
+			return call
+		}
+	}
+	return nil
+}
+
 func (r *readers) work() {
 	scratch := r.scratches.Get().(*replica.Scratch)
 	defer r.scratches.Put(scratch)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for started := time.Now(); r.queue.Len() > 0; {
-		_, call, _ := r.queue.Pop()
+	started := time.Now()
+	for call := r.next(nil); call != nil; call = r.next(call) {
 		long, retries := 1, r.retries
 		if call.brief {
 			long = 0

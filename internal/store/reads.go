@@ -29,7 +29,9 @@ func (s *server) handle() {
 	serve(s, storeapi.Kept, (*replica.Replica).Kept)
 	serve(s, storeapi.Ended, (*replica.Replica).Ended)
 	serve(s, storeapi.History, (*replica.Replica).History)
+	serve(s, storeapi.Blocks, (*replica.Replica).Blocks)
 	serve(s, storeapi.Chunk, (*replica.Replica).Chunk)
+	serve(s, storeapi.Inline, (*replica.Replica).Inline)
 	serve(s, storeapi.Audit, (*replica.Replica).Audit)
 	serve(s, storeapi.State, (*replica.Replica).State)
 	serve(s, storeapi.Fetch, (*replica.Replica).Fetch)
@@ -58,6 +60,12 @@ func queuerOn[Request, Reply any](on *readers, method rpc.Method[Request, Reply]
 		call := &read{tenant: fairqueue.Cluster, brief: brief, arrived: time.Now(), seconds: seconds, fail: func(err error) { reply(nil, err) }}
 		if charged, ok := any(request).(interface{ GetTenant() string }); ok {
 			call.tenant = charged.GetTenant()
+		}
+		switch request := any(request).(type) {
+		case *pb.ReadRequest:
+			call.file = request.Path
+		case *pb.EditsRequest:
+			call.file = request.Path
 		}
 		call.try = func(r *replica.Replica, scratch *replica.Scratch) error {
 			answered, err := answer(r, scratch, request)

@@ -54,6 +54,7 @@ type standing struct {
 	stuckAt, mostPages atomic.Int64
 	steps              atomic.Uint64 // as last reported
 	copiedAt           atomic.Int64  // when a peer last asked for a page of its rows
+	passing            sync.Mutex    // held throughout a copy, and for each page of a backfill
 	live               replica.Live  // see reached; only tidy uses it
 }
 
@@ -149,7 +150,9 @@ func (s *server) noteCurrent(r *replica.Replica, shards []uint32, committed uint
 }
 
 func (s *server) noteReady(r *replica.Replica) {
-	behind := func(shard *pb.ShardProgress) bool { return !s.shards[shard.Shard].current.Load() }
+	behind := func(shard *pb.ShardProgress) bool {
+		return !s.shards[shard.Shard].current.Load() || r.IsPartial(shard.Shard)
+	}
 	if s.configured.Load() && !slices.ContainsFunc(r.Progress(), behind) && !s.ready.Swap(true) {
 		s.link.Load().Poke()
 	}
@@ -158,6 +161,7 @@ func (s *server) noteReady(r *replica.Replica) {
 // rebuild carries out the orders for copies, a few at a time.
 func (s *server) rebuild(ctx context.Context, r *replica.Replica) {
 	var copiers sync.WaitGroup
+	copiers.Go(func() { s.backfill(ctx, r) })
 	for range parallelShards {
 		copiers.Go(func() {
 			for {
@@ -197,6 +201,8 @@ func (s *server) carryOut(ctx context.Context, r *replica.Replica, order copyOrd
 func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOrder) error {
 	rebuild, advanced := r.NewRebuild(order.shard), time.Now()
 	standing, pages := &s.shards[order.shard], int64(0)
+	standing.passing.Lock()
+	defer standing.passing.Unlock()
 	for {
 		err, hopeless := errors.New("it has no other replica"), true
 		peers := s.peers(order.shard)
@@ -225,12 +231,20 @@ func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOr
 	}
 }
 
-func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *replica.Rebuild, least uint64, peer *rpc.Client, last bool) (done bool, err error) {
+// A pass is a replica.Rebuild or a replica.Backfill.
+type pass interface {
+	Request() *pb.CopyRequest
+	Missing(*pb.CopyReply) ([]*pb.Piece, error)
+	Add(*pb.CopyReply) (done bool, err error)
+}
+
+func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild pass, least uint64, peer *rpc.Client, last bool) (done bool, err error) {
 	if s.room() == disk.Full {
 		return false, errDiskFull
 	}
 	started := time.Now()
-	page, err := callPeer(ctx, storeapi.Copy, peer, last, rebuild.Request())
+	request := rebuild.Request()
+	page, err := callPeer(ctx, storeapi.Copy, peer, last, request)
 	if err != nil {
 		return false, err
 	} else if index := page.State.GetIndex(); index < least {
@@ -245,7 +259,7 @@ func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *repl
 	} else if len(lacking) > 0 {
 		return false, fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)
 	}
-	s.restAfter(ctx, rebuild.Request().Shard, page, time.Since(started))
+	s.restAfter(ctx, request.Shard, page, time.Since(started))
 	if err := s.checkRoom(page.SizeVT(), canWait); err != nil {
 		return false, err
 	}

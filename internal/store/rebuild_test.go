@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func TestAServingShardReplaysAShortLag(t *testing.T) {
@@ -17,5 +19,14 @@ func TestAServingShardReplaysAShortLag(t *testing.T) {
 	}
 	if !shard.worthCopying(now.Add(lagBeforeCopy)) {
 		t.Error("a shard that stays behind is never copied")
+	}
+}
+
+// It reports no durable index, so the leader would otherwise take it for stalled, and replace it.
+func TestAPartialShardIsCreditedWithTheCopiesThatItWaitsBehind(t *testing.T) {
+	s, shards := &server{shards: make([]standing, 2)}, []*pb.ShardProgress{{Shard: 0}, {Shard: 1}}
+	s.steps.catchUp.Add(7)
+	if s.describeProgress(shards, func(shard uint32) bool { return shard == 1 }); shards[0].Steps != 0 || shards[1].Steps != 7 {
+		t.Error(shards)
 	}
 }

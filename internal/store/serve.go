@@ -1,5 +1,3 @@
-// Package store is the process around a replica. It pulls the log, answers reads, syncs staged bodies in
-// groups, and heals the replica from its peers.
 package store
 
 import (
@@ -20,6 +18,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -30,9 +29,6 @@ const (
 	// damagedPrefix starts the name of a data folder that was set aside.
 	damagedPrefix = "damaged-store-"
 )
-
-// Current entries may take one part in namesPart of the memory. Most of the rest is better left to cache bodies.
-const namesPart = 16
 
 var errClosed = errors.New("the store is starting or stopping")
 
@@ -48,6 +44,7 @@ type server struct {
 	brake    brake
 	steps    steps
 	throttle copyThrottle
+	outlook  outlook
 
 	// life is held shared while a call uses the replica, and alone to replace it.
 	life    sync.RWMutex
@@ -107,7 +104,7 @@ func (s *server) run(parent context.Context) error {
 	usage, _ := s.disk.GetDiskUsage(s.node.Dir) // measureDisk has complained
 	s.margin.Store(int64(disk.Margin(usage)))
 	options := replica.Options{
-		Shards: s.node.Settings.Shards, NameBytes: cgroup.MemoryLimit() / namesPart, Seed: rand.Uint64(), Incarnation: s.incarnation, Log: s.node.Log,
+		Shards: s.node.Settings.Shards, MachineBytes: cgroup.MemoryLimit(), Seed: rand.Uint64(), Incarnation: s.incarnation, Log: s.node.Log,
 		SpareBytes: int64(disk.Spare(usage)),
 	}
 	r, err := replica.Open(&compactingFS{FS: s.disk, server: s}, filepath.Join(s.node.Dir, dataDir), options)
@@ -120,7 +117,10 @@ func (s *server) run(parent context.Context) error {
 	front := &follower{server: s, front: true, done: &s.steps.front}
 	behind := &follower{server: s, done: &s.steps.catchUp}
 	stuck := &follower{server: s, stuck: true, done: &s.steps.catchUp}
-	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, stuck.run, s.rebuild, s.stager.run, s.persist, s.settle, s.repair, s.warm, s.tidy} {
+	for _, loop := range []func(context.Context, *replica.Replica){
+		s.assign, front.run, behind.run, stuck.run, s.rebuild, s.stager.run, s.persist, s.settle, s.repair, s.warm, s.index, s.tidy,
+		s.foresee,
+	} {
 		loops.Go(func() { loop(ctx, r) })
 	}
 	for !r.Broken() && onBeat(ctx, beat) {
@@ -183,6 +183,9 @@ func (s *server) config() *pb.Config { return s.link.Load().Config() }
 func (s *server) assign(ctx context.Context, r *replica.Replica) {
 	for {
 		changed, config := s.link.Load().Changed(), s.config()
+		if upgrade.Complete(config) {
+			s.complain("upgrading the data", r.Upgrade())
+		}
 		for _, tenant := range config.Tenants {
 			s.readers.setWeight(tenant.Name, tenant.Weight)
 			s.scanners.setWeight(tenant.Name, tenant.Weight)
@@ -221,10 +224,11 @@ func (s *server) report(heartbeat *pb.Heartbeat) {
 	if r := s.replica; r != nil {
 		heartbeat.Shards, mending = r.Progress(), s.mending(r)
 		heartbeat.Node.Incarnation = r.Incarnation()
+		s.describeProgress(heartbeat.Shards, r.IsPartial)
 	}
 	s.life.RUnlock()
-	s.describeProgress(heartbeat.Shards)
 	s.describeRoom(heartbeat)
+	s.outlook.describe(heartbeat)
 	heartbeat.Ready, heartbeat.DiskLow = ready && !mending, s.room() != disk.Fine
 	switch t := s.trouble.Load(); {
 	case s.disk.Waiting(): // it may lack inodes or quota, which no count of free bytes shows

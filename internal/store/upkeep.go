@@ -160,16 +160,23 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 
 func (s *server) collect(ctx context.Context, r *replica.Replica) {
 	live := s.askLive(ctx)
+	var passes []*replica.Collection
 	for _, shard := range r.Progress() {
-		if since(&s.shards[shard.Shard].copiedAt) < copyGrace && s.room() == disk.Fine {
+		if r.IsPartial(shard.Shard) || since(&s.shards[shard.Shard].copiedAt) < copyGrace && s.room() == disk.Fine {
 			continue
 		}
 		collection, err := r.NewCollectionOf(shard.Shard, s.shards[shard.Shard].reached(live, shard.AppliedIndex))
 		if err == nil {
 			collection.MayWrite = func() bool { return s.room() != disk.Full }
+			collection.HasRoom = func(bytes int) bool { return s.room() != disk.Full && s.checkRoom(bytes, canWait) == nil }
 			err = s.pace(ctx, r, false, collection.Step)
 		}
-		s.complain("collecting garbage", err)
+		if !s.complain("collecting garbage", err) {
+			passes = append(passes, collection)
+		}
+	}
+	if s.room() == disk.Fine && s.config().KeepVersions > 0 {
+		s.complain("compacting rows", r.CompactAfter(ctx, passes))
 	}
 }
 

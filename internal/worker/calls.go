@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -29,7 +30,8 @@ type liveRun struct {
 	spec      *api.RunSpec
 	shownTo   string // see pb.Output.Tenant
 	admission *admission.Ticket
-	open      *openbranch.Branch // nil unless it is driven from outside
+	open      *openbranch.Branch      // nil unless it is driven from outside
+	sampled   atomic.Pointer[sampled] // its latest sandbox that still runs
 
 	// Guarded by worker.mu.
 	watchers []chan<- *pb.Executed

@@ -89,6 +89,7 @@ func (w *worker) shareMemory(ctx context.Context) {
 	groups.TrimWith(func(keptBytes int64) {
 		w.runner.TrimIdle(keptBytes)
 		caches.fitIn(min(2*keptBytes, caches.bytes))
+		goruntime.TrimHeapNow(keptBytes)
 	})
 	for rest := time.Duration(0); groups.Enabled() && sleep.For(ctx, rest); {
 		outer.follow(ctx)
@@ -100,7 +101,9 @@ func (w *worker) shareMemory(ctx context.Context) {
 		if failed = err != nil; !failed {
 			w.admission.SetMostMemory(groups.RoomBytes())
 			w.admission.SetFreeMemory(groups.FreeBytes())
+			w.spills.fitIn(groups.FreeBytes())
 			// No run should be evicted to make room for the worker's garbage.
+			goruntime.GrowAtMost(groups.SpareBytes() / 2)
 			goruntime.TrimHeap(groups.FreeBytes() / 4)
 			w.admission.SetScarce(groups.Scarce())
 			caches.fitIn(max(groups.FreeBytes()/2, caches.bytes))

@@ -42,6 +42,13 @@ func newMetrics(w *worker) *metrics {
 		func(load admission.Load) float64 { return float64(load.Commits) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_borrowed_bytes", Help: "Memory that branches and sockets hold beyond their first MiB."},
 		func() float64 { return float64(w.branchMemory.Used()) })
+	tenantCPU := prometheus.NewDesc("branchyard_worker_tenant_cpu_seconds_total",
+		"CPU time of a tenant's agents, set-up steps and checks here, with those that still run.", []string{"tenant"}, nil)
+	w.node.Metrics.MustRegister(prometheus.CollectorFunc(func(to chan<- prometheus.Metric) {
+		for _, use := range w.cpu.use() {
+			to <- prometheus.MustNewConstMetric(tenantCPU, prometheus.CounterValue, float64(use.CpuUs)/1e6, use.Tenant)
+		}
+	}))
 	return &metrics{
 		runs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "branchyard_worker_runs_total", Help: "Runs that ended here."}, []string{"outcome", "reason"}),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/worker/openbranch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -18,8 +19,12 @@ func (w *worker) drive(ctx context.Context, request *pb.Drive) (*pb.Driven, erro
 	case run.open == nil:
 		return &pb.Driven{Invalid: "it is not an open branch"}, nil
 	}
-	if _, err := w.link.ConfigAtLeast(ctx, request.ConfigEpoch); err != nil {
+	config, err := w.link.ConfigAtLeast(ctx, request.ConfigEpoch)
+	if err != nil {
 		return nil, err
+	}
+	if commit := request.GetCommit(); commit != nil && !upgrade.Complete(config) {
+		commit.Mends = false // a node of the last release would pass a failed check on as a conflict
 	}
 	reply, err := run.open.Drive(ctx, request)
 	if err != nil && !errors.Is(err, openbranch.ErrEnded) {

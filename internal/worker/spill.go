@@ -32,6 +32,8 @@ type spills struct {
 	dir  string
 	fs   vfs.FS
 	held sync.Map // of *atomic.Int64, by tenant
+	// crowded is set while they would take too much of the free memory as cached pages.
+	crowded atomic.Bool
 }
 
 // open removes the file's name at once, so that a crash leaves nothing behind.

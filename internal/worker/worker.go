@@ -28,6 +28,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/images"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/hiddenkey"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -40,6 +41,7 @@ type worker struct {
 	host      lifecycle.Host
 	searches  *searchclient.Client
 	runner    *sandbox.Runner
+	authority *hiddenkey.Authority
 	spills    spills
 	images    *images.Cache
 	stores    *storeclient.Client
@@ -72,6 +74,9 @@ func Serve(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	var err error
+	if w.authority, err = hiddenkey.NewAuthority(filepath.Join(n.Dir, "trust")); err != nil {
+		return err
+	}
 	w.runner, err = sandbox.NewRunner(sandbox.Options{Dir: filepath.Join(n.Dir, "sandbox"), NoCgroups: n.Settings.NoCgroups, Log: n.Log})
 	if err != nil {
 		return fmt.Errorf("preparing sandboxes: %w", err)

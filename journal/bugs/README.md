@@ -82,6 +82,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A log did not say that it was masked](live-log-hides-its-masking.md) | commands | fixed |
 | [A torn `branch write` landed](torn-write-lands.md) | commands | fixed |
 | [A copy of an exported folder undid later commits](copied-export-undoes-later-commits.md) | commands | fixed |
+| [A script's new folder was taken for a copy of an export](new-folder-is-taken-for-a-copy.md) | commands | fixed |
 | [The dashboard advised a rule that landed wrong results](dashboard-advises-tolerant-readers.md) | dashboard | fixed |
 | [The dashboard advised unsafe rules for dependency files](advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](entitled-counts-idle-tenants.md) | dashboard | fixed |
@@ -130,6 +131,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`git rm` left tracked files that are ignored](rm-leaves-tracked-files.md) | git | fixed |
 | [`git diff --output` wrote nothing](diff-output-vanishes.md) | git | fixed |
 | [`git clean` emptied a nested clone](clean-empties-nested-clone.md) | git | fixed |
+| [An edit in a work tree under /tmp was lost](edit-in-tmp-is-lost.md) | git | fixed |
+| [A work tree under /tmp aborted a run that lost nothing](tree-in-tmp-aborts-a-run.md) | git | fixed |
+| [A stale snapshot's receipt named no winner](stale-snapshot-names-no-winner.md) | snapshots | fixed |
 | [A work tree landed as a copy of the project](work-tree-lands-as-a-copy.md) | git | fixed |
 | [A commit in a nested clone passed for a fetched one, and was lost](own-commit-passes-for-fetched.md) | git | fixed |
 | [A clone with no edit aborts a run (partly fixed)](unedited-clone-aborts-a-run.md) | git | open |
@@ -420,6 +424,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An import dropped the tags of earlier ones](pull-request-import-drops-tags.md) | history | fixed |
 | [Applying a failed import damaged the history](applying-a-failed-import-breaks-backups.md) | history | fixed |
 | [Git showed a picked commit as the imported one](import-with-base-misleads-git.md) | history | fixed |
+| [An export of lost commits passed for one of a freed version](lost-export-passes-for-a-freed-one.md) | history | fixed |
 | [Removed history could be fetched](removed-history-is-still-readable.md) | history | fixed |
 | [Removing the history broke git in live runs](no-history-breaks-git-in-live-runs.md) | history | fixed |
 | [The seventeenth import dropped the history](seventeenth-import-drops-the-history.md) | history | fixed |
@@ -516,7 +521,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A warm check passed a file that vet refuses](setup-hides-a-file-from-vet.md) | checks | fixed |
 | [A check that was made ahead saw files' times in another order](check-ahead-reorders-times.md) | checks | fixed |
 | [A kept set-up loses hard links and directories' modes](kept-setup-splits-a-hard-link.md) | checks | fixed |
-| [A hung check that tries new names keeps its turn](hung-check-keeps-its-turn.md) | checks | open |
+| [A hung check that tries new names keeps its turn](hung-check-keeps-its-turn.md) | checks | fixed |
+| [A body that was placed twice was never staged](body-placed-twice-is-never-staged.md) | checks | fixed |
 | [A check repeated a clean report of vet's](check-repeats-cached-vet.md) | checks | fixed |
 | [A check with its own GOCACHE repeated a test's result](check-repeats-test-from-chosen-gocache.md) | checks | fixed |
 | [A check's writes missed their rule's check](check-rewrites-file-past-its-rule-check.md) | checks | fixed |
@@ -527,6 +533,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A test poisoned the required check's cache](landed-test-poisons-the-check.md) | checks | fixed |
 | [A trimmed cache shared its files with the old one](trimmed-cache-shares-files-with-old-one.md) | checks | fixed |
 | [A dry run's output landed in another run's commit](state-named-by-path-is-shared.md) | sandbox | fixed |
+| [Two runs had one Bazel output base](bazel-output-is-shared.md) | sandbox | fixed |
+| [Two runs had one Poetry environment](poetry-environment-is-shared.md) | sandbox | fixed |
 | [A download that no checksum covers passes between runs](unchecked-download-crosses-runs.md) | sandbox | fixed |
 | [An idle sandbox's failed volume failed the next run](idle-sandbox-keeps-a-failed-volume.md) | sandbox | fixed |
 | [A power cut emptied an image's files](power-cut-empties-an-images-files.md) | sandbox | fixed |
@@ -594,8 +602,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A merge rule hid a stale output](merge-rule-hides-a-stale-output.md) | times | fixed |
 | [An applied output was built again by every run](applied-output-is-built-for-ever.md) | times | fixed |
 | [A check gave one commit's files the same time](check-ties-a-commits-files.md) | times | fixed |
-| [A source that `make` rewrote stayed older than its output](source-that-make-rewrites-stays-old.md) | times | fixed, unless the rival edits nothing by hand |
-| [A committed folder that is a target is never rebuilt](folder-target-is-never-rebuilt.md) | times | open |
+| [A source that `make` rewrote stayed older than its output](source-that-make-rewrites-stays-old.md) | times | fixed, unless a `make` created it |
+| [A committed folder that is a target was never rebuilt](folder-target-is-never-rebuilt.md) | times | fixed, but for `make -r` with unusual rules |
+| [A restore hid a removal from `make`](restore-hides-a-removal-from-make.md) | times | fixed |
+| [A check that was made ahead saw another order of times](check-ahead-is-misled-by-times.md) | times | fixed |
 | [A change time could be set back](change-time-can-be-set-back.md) | times | fixed |
 | [A source whose edit was dropped was older than the output](repair-leaves-rewritten-source-older-than-output.md) | times | fixed |
 | [A touched stamp was older than its outputs](touch-makes-make-commit-stale-output.md) | times | fixed |
@@ -678,7 +688,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A run was killed to make room for idle sandboxes](idle-sandboxes-evict-a-lone-run.md) | memory | fixed |
 | [A worker was killed after its memory was lowered](lowered-limit-kills-the-worker.md) | memory | fixed |
 | [One run from each tenant overfilled a worker](one-run-each-overfills-a-worker.md) | memory | fixed |
-| [Runs' output got their neighbours killed](verbose-runs-kill-their-neighbours.md) | memory | fixed, except on a busy machine |
+| [Runs' output got their neighbours killed](verbose-runs-kill-their-neighbours.md) | memory | fixed |
 | [A run's sampler read the count of its sandbox's next command](sampler-reads-a-reused-sandbox.md) | workers | fixed |
 | [The log grows behind a stuck replica](log-grows-behind-a-stuck-replica.md) | core | fixed |
 | [One tenant's reads kill every gateway](reads-kill-every-gateway.md) | memory | fixed |
@@ -761,7 +771,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Some calls differ in a sandbox (open)](calls-differ-in-a-sandbox.md) | sandbox | open |
 | [A check passes when it is out of descriptors](check-passes-out-of-descriptors.md) | checks | fixed |
 | [A check failed though it met no limit](check-fails-though-it-met-no-limit.md) | checks | fixed |
-| [A stalled worker missed that a check's scratch space was full](stalled-worker-misses-full-scratch.md) | checks | open in part |
+| [A stalled worker missed that a check's scratch space was full](stalled-worker-misses-full-scratch.md) | checks | fixed |
+| [A check that was refused room in a mapping passed](full-scratch-is-met-by-any-call.md) | checks | fixed |
+| [A check that was refused room in a mapping passed, if the hole came later](mapped-hole-is-missed.md) | checks | fixed |
 | [A check is woken by a signal that it ignores](check-is-woken-by-an-ignored-signal.md) | checks | open |
 | [A hard link repeated a time](hard-link-repeats-a-time.md) | times | fixed |
 | [A source that was edited after the build stayed old](source-edited-after-the-build-stays-old.md) | times | fixed |
@@ -861,7 +873,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A queued run lost its snapshot](queued-run-loses-its-snapshot.md) | retain | fixed |
 | [A retired certificate registered after a rotation](retired-certificate-registers.md) | keys | fixed |
 | [A restored try could not start](restored-try-cannot-start.md) | operator | fixed |
-| [A backlog builds after a lost zone](backlog-after-a-lost-zone.md) | load | open |
+| [Commits seemed to stop while a zone was paused](commits-stop-while-a-zone-is-paused.md) | load | not a fault |
+| [A backlog builds after a lost zone](backlog-after-a-lost-zone.md) | load | fixed, but for its slow tail |
 | [A large run kept the stores full](large-run-keeps-the-stores-full.md) | store | fixed |
 | [A small store copied shards for ever](small-store-copies-for-ever.md) | store | fixed |
 | [Staging forgot what it had filled](staging-forgets-what-it-filled.md) | store | fixed |
@@ -901,8 +914,56 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`image add` failed beside a removal](image-add-fails-beside-a-removal.md) | images | fixed |
 | [The tenant `default`'s limits stopped the operator](default-time-limit-kills-the-operators-revert.md) | tenants | fixed |
 | [Without cgroups, a check that cannot fork may pass](check-passes-out-of-processes-without-cgroups.md) | checks | fixed |
+| [A check passed at its tenant's limit on processes](check-passes-at-its-tenants-process-limit.md) | checks | fixed |
 | [A commit of a chmod or a rename makes a stale output current](chmod-alone-makes-a-stale-output-current.md) | times | fixed |
 | [`git commit .` took in a rival's change](commit-of-a-folder-takes-a-rivals-change.md) | git | fixed |
 | [A file that never lands ran its rule's check](ignored-file-runs-a-rule-check.md) | rules | fixed |
 | [A run from a snapshot landed under the old policy](snapshot-run-lands-under-the-old-policy.md) | repairs | fixed |
 | [A snapshot's edit merged under a withdrawn rule](snapshot-edit-merges-under-the-withdrawn-rule.md) | repairs | fixed |
+| [A kill missed a run on its way to the durable queue](kill-misses-a-run-on-its-way-to-the-queue.md) | queue | fixed |
+| [A snapshot missed a mapped write, and had a later plain one](snapshot-misses-a-mapped-write.md) | snapshots | fixed |
+| [A move missed the descriptors of a thread that had its own table](thread-with-its-own-descriptors-is-missed.md) | branch | fixed |
+| [A node of 0.5 landed a deletion without its rule's check](old-worker-skips-a-deletions-check.md) | upgrade | fixed |
+| [`node stop` killed an open branch that could not move yet](node-stop-kills-a-branch-that-cannot-move.md) | upgrade | fixed |
+| [A repair that knew only of conflicts did its work twice](old-repair-does-its-work-twice.md) | checks | fixed |
+| [Agents that waited in a batch held the memory for its check](waiters-hold-the-memory-of-their-batch.md) | checks | fixed |
+| [The checks of agents that waited in `submit` overfilled a worker](waiters-checks-overfill-a-worker.md) | checks | fixed |
+| [A loop that redoes its work with a new command does it twice](loop-with-a-new-command-works-twice.md) | checks | fixed |
+| [A loop that redoes its work after any failure lands it twice](loop-on-any-failure-works-twice.md) | checks | fixed |
+| [A mirror's host keeps converted line endings](mirror-keeps-converted-line-endings.md) | git | fixed |
+| [An archiver confirmed versions past a lost object](archiver-confirms-past-a-lost-object.md) | archive | fixed |
+| [After a restore, a mirror brought back runs whose ids then landed again](mirror-repeats-lost-runs.md) | archive | fixed |
+| [An import took restored runs for lost ones](import-takes-restored-runs-for-lost.md) | archive | fixed |
+| [A worker of 0.5 would ignore a run's mend](old-worker-ignores-mend.md) | upgrade | fixed |
+| [An archiver that started in an outage exited](archiver-starts-in-an-outage.md) | archive | fixed |
+| [A Go check by package missed what a test or a script had left](go-by-package-misses-what-is-left.md) | checks | two cases open |
+| [`chaos` verified a damaged store before its first scrub](chaos-verifies-before-the-scrub.md) | chaos | fixed |
+| [A sleeping agent got SIGKILL, and the sender is unknown](agent-killed-by-nobody.md) | sandbox | seen once, and not traced |
+| [The train's failover case assumed an order](train-case-assumes-an-order.md) | tests | fixed |
+| [A hidden key came back by a range, or with other signs escaped](hidden-key-is-echoed-unmasked.md) | sandbox | fixed |
+| [A check that ran Node failed for lack of room that it had](node-check-fails-for-room-it-has.md) | checks | fixed, but for a lost `SIGCONT` |
+| [A hidden key came back from a host that cuts its echoes short](hidden-key-is-echoed-cut-short.md) | sandbox | fixed, but for the key's first third |
+| [A mirror undid a revert, and pushed back what a forced push had dropped](mirror-forgets-its-last-import.md) | git | fixed |
+| [Imports into two folders conflict with each other](imports-of-two-folders-conflict.md) | git | open |
+| [Node never ended beside an unread stream, and Python read no large file](node-waits-for-an-unread-stream.md) | clients | fixed |
+| [A wrong clock freed the history under `retain --age`](wrong-clock-frees-history.md) | storage | fixed |
+| [`retain` hid a removal from a tenant's `make`](retain-hides-a-removal-from-make.md) | times | fixed |
+| [A test woke a worker that had exited](test-wakes-a-worker-that-has-exited.md) | tests | fixed |
+| [A restore of an earlier version took later settings](restore-takes-later-settings.md) | archive | fixed |
+| [An archiver went on confirming after its base was deleted](archiver-confirms-without-a-base.md) | archive | fixed |
+| [A killed restore could not be repeated](killed-restore-cannot-be-repeated.md) | archive | fixed |
+| [The second pass of a copy brought outputs that nothing would delete](history-pass-brings-freed-outputs.md) | store | fixed |
+| [A shard that waited for its second pass looked stalled](partial-shard-looks-stalled.md) | store | fixed |
+| [A joiner was told to delete the last copy of a shard](last-copy-on-a-joiner-is-dropped.md) | placement | fixed |
+| [After a lost zone, a flood started no new run for ten seconds](restarts-stop-a-floods-new-runs.md) | shares | fixed |
+| [A stored backlog had half its share beside another tenant's flood](stored-backlog-gives-way-to-a-flood.md) | shares | fixed |
+| [The case for `verify --since` raced its own pin](verify-case-races-its-own-pin.md) | tests | fixed |
+| [A kept result dropped a file that had been moved](kept-setup-drops-a-moved-file.md) | checks | fixed |
+| [A kept set-up made an old output look current](kept-setup-renews-an-old-output.md) | checks | fixed |
+| [One run's `-vettool` changed what another's reported](agents-share-another-vets-facts.md) | workers | fixed |
+| [After a set-up, `/cache` is not quite the folder that the step left](setups-cache-is-no-plain-folder.md) | checks | open |
+| [An import's unused reservation ended as `worker_lost`](unused-reservation-says-worker-lost.md) | git | fixed |
+| [A receipt suggests an `apply` that is refused](receipt-suggests-a-refused-apply.md) | workers | open |
+| [`submit` can exit 0 before a check that fails](submit-exits-0-before-a-failed-check.md) | checks | open |
+| [Copies that get stuck early stall the last stores](stuck-copies-stall-the-last-stores.md) | stores | open |
+| [A simulated store showed no progress while it copied history](simulated-copy-shows-no-progress.md) | simulation | fixed |

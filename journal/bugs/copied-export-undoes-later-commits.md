@@ -4,4 +4,4 @@
 - **How it showed.** Importing a `cp -r` of an export, or the export itself as another user, put back every file that had been committed since.
 - **Cause.** The note belongs to one folder and one user.
 - **Fix.** Such a folder is [recognised, and given a note](../importing-an-exported-folder.md#copies).
-- **Test.** The script of this name. Its case `bare`, for a copy that has lost its attribute and is another user's, is expected to fail.
+- **Test.** The script of this name. Another user's copy with no attribute is its case `bare`, and `imports/unmarked-copy-is-known-by-content`.

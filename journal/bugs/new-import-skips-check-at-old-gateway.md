@@ -8,6 +8,6 @@
 
 **Fix.** It asks before an import that builds on a version too, and sends none to a cluster of 0.3. That costs a client's first such import one call.
 
-**Test.** Those releases are now refused as a whole: `faults/upgrades/older-releases-are-refused.sh`.
+**Test.** `faults/upgrades/old-cluster-misreads-a-new-client.sh`.
 
 The case first imports at a gateway of 0.3, which keeps no history. Deleting the three lines that allow that broke its set-up, so they are back.

@@ -6,4 +6,4 @@ Only an upgraded gateway refused such runs, and gateways are upgraded last. An o
 Before its first such run, the Go client now lists the images, which no gateway of 0.3 can do. One upgraded gateway is enough,
 since the workers are upgraded before it.
 
-That check and its test went with the other [code for old releases](../shutting-out-old-releases.md#only-the-last-release).
+That check went with the other [code for old releases](../shutting-out-old-releases.md#only-the-last-release), and the unchecked run committed again. It is back, and its test is `faults/upgrades/old-cluster-misreads-a-new-client.sh`.

@@ -9,4 +9,4 @@ and clients sent every run again, each at the cost of several more calls.
 
 **Fix.** See [overload](../overload.md).
 
-**Test.** `faults/tenants/overload-never-ends.sh`, `overload_test.go` in `admission`, the tests of `queue/follow`, and `bench overload`.
+**Test.** `faults/tenants/overload-never-ends.sh`, `overload_test.go` in `admission`, the tests of `queue/follow`, `TestAnOverloadEndsWhenItsCauseDoes`, and `bench overload`.

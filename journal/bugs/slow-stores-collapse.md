@@ -3,7 +3,7 @@
 - **Found by.** A model that wrote the code, in a benchmark before 9887434.
 - **How it showed.** With three stores on a part of one core, 1,024 agents landed 1,343 commits a second, and 4,096 landed 734. See [the measurement](../two-hundred-and-fifty-workers.md).
 - **Cause.** Seats follow the workers' cores. Many workers keep more attempts open than slow stores can serve, so each lasts longer and conflicts more.
-- **Fix.** None: it is a [known issue](../../README.md#known-issues).
+- **Fix.** None: it is a [known issue](../../docs/known-issues.md).
 - **Test.** `faults/store/slow-stores-waste-attempts.sh`, which is expected to fail. It counts attempts, so it shows the conflicts and not the fall in the rate.
 
 Not built. Seats would have to follow the stores' latency, and the same seats carry the fair shares.

@@ -8,6 +8,10 @@
 
 **Fix.** They now do so only if the branch has looked at one of those, since it cannot have built from any other. And then all of the rivals' sources go last, so that their outputs are built again.
 
-That leaves a rival who edits nothing by hand, and an agent that commits without building after the refresh. No order of times serves there. The same looks and writes come about if the agent's file is a stale output and the rival's is the version, and that needs the opposite order. Git's order is wrong in that story.
+That left a rival who edits nothing by hand, and an agent that commits without building after the refresh. No order of times serves there, so the file is [no longer marked](../folders-and-make.md#a-source-that-only-make-rewrites) unless its own `make` looks at it before and after.
 
-**Test.** `faults/times/source-that-make-rewrites-stays-old.sh`. Its case `alone` is expected to fail.
+**Still open.** A `make` that creates the file marks it, and no later `make bump` takes that back. So a new file from `make generate` can be missed in the same way.
+Requiring a look before the creation would need the kernel's cached misses dropped at each start of `make`, which takes a pause. It would also unmark every second output of a rule.
+[No order of times is right for the whole kind](../folders-and-make.md#the-two-cases-that-stay).
+
+**Test.** `faults/times/source-that-make-rewrites-stays-old.sh`. Its case `created` is expected to fail.

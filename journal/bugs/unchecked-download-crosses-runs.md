@@ -21,9 +21,9 @@ With a checksum, in `go.sum`, a checksum database or pip's index, that run fails
 Only the last was built. The cache program copies new downloads to the shared folder as it ends, named by their lines of `go.sum`. So two contents of one version no longer fail each other either.
 A version's `.info` goes with its archive, since a build would otherwise ask the registry for each. Its time and origin are the only things there that no checksum covers.
 
-Pip names its files by a hash of the URL, and only its command line says whether there is a checksum. So its cache is the run's own unless asked.
+Pip names its files by a hash of the URL, and only its command line says whether there is a checksum. So its cache is the run's own, and runs share [files named by their hashes](../what-runs-share.md#pips-downloads).
 
-**What got colder.** Pip fetches every file in every run: 1 of 1 against the mock registry, where it fetched 0. Go still fetches 0 of 1, but each run unpacks what it builds with.
+**What got colder.** Pip fetches a file that has no hash in every run. Go still fetches 0 of 1, but each run unpacks what it builds with.
 Listing the dependencies of golang/tools, with 28 MB of modules, took 2.2 to 2.7 CPU seconds in four runs, against 2.2 to 2.4 with 0.5. That is one series on a busy machine.
 `go list` does not wait for the cache program, so it took three runs to share all six modules. A build does wait.
 A run that only downloads, or has Go before 1.24, starts no cache program and so shares nothing. Toolchains, and `go run` of a version, are in no `go.sum`.

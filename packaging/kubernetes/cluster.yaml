@@ -1,4 +1,4 @@
-# Sequencers, stores and gateways. Each pod is named as its node is, which needs Kubernetes 1.31. See docs/install.md.
+# Sequencers, stores and gateways. Each pod is named as its node is, which needs Kubernetes 1.31. See README.md.
 apiVersion: v1
 kind: Service
 metadata:

@@ -1,4 +1,4 @@
-# Workers, which join with a token. See docs/install.md.
+# Workers, which join with a token. See README.md.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

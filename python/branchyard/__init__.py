@@ -4,6 +4,6 @@ Inside a run, `Branch` makes typed calls on the run's branch. Outside, `branchya
 runs; it is not imported here, so that an agent does not pay for loading HTTP and TLS.
 """
 
-from .branch import Branch, Change, Hit, Info, Line, Refreshed, Stale
+from .branch import Branch, Change, FailedCheck, Hit, Info, Line, Refreshed, Setback, Stale
 
-__all__ = ["Branch", "Change", "Hit", "Info", "Line", "Refreshed", "Stale"]
+__all__ = ["Branch", "Change", "FailedCheck", "Hit", "Info", "Line", "Refreshed", "Setback", "Stale"]

@@ -62,6 +62,23 @@ class Refreshed(NamedTuple):
         return bool(self.changes)
 
 
+class FailedCheck(NamedTuple):
+    """A check that kept some work from landing. The branch still has all of that work."""
+
+    name: str  # "required", "apply", "rule" or "setup"
+    command: str
+    exit_code: int
+    output: str  # both streams, with secrets masked. Of a long output, the start and the end
+
+
+class Setback(NamedTuple):
+    """Why some work has not landed: a check failed, or what it rests on has changed, or both."""
+
+    failed_check: FailedCheck | None
+    changes: list[Change]
+    summary: str  # both as text of a size that suits a model
+
+
 class Line(NamedTuple):
     """A line that a search found, or its context."""
 
@@ -257,6 +274,16 @@ class Branch:
         _flush_files()
         return self._refreshed("submit_or_refresh")
 
+    def submit_or_mend(self) -> Setback | None:
+        """Like `submit_or_refresh`, but the program lives through its checks, and is told if one fails."""
+        _flush_files()
+        reply = self._call("submit_or_mend")
+        if not reply:
+            return None
+        report, name, command, code, output = map(_text, reply[:5])
+        changes, summary = self._acknowledged(reply[5:])
+        return Setback(FailedCheck(name, command, int(code), output) if name else None, changes, report + summary)
+
     def snapshot(self, keep: Iterable[Path] = ()) -> str:
         """Save the branch's effects and reads, and some scratch folders. Return an id that other runs can start from.
 
@@ -298,7 +325,10 @@ class Branch:
                 for path, version, run, diff in _records(self._call(verb), 4)]
 
     def _refreshed(self, verb: str) -> Refreshed:
-        serial, summary, *fields = map(_text, self._call(verb) or [b"", b""])
+        return self._acknowledged(self._call(verb))
+
+    def _acknowledged(self, delivery: list[bytes]) -> Refreshed:
+        serial, summary, *fields = map(_text, delivery or [b"", b""])
         if fields:
             self._call("acknowledge", serial)
         return Refreshed([Change(path, int(version), run, diff, dropped == "1", own_diff)

@@ -3,29 +3,31 @@
 from __future__ import annotations
 
 import base64
-import binascii
 import contextlib
 import hashlib
 import json
 import os
 import secrets
 import warnings
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .branch import PROGRAM, Change, Refreshed, Stale
+from . import workspace
+from .branch import PROGRAM, Change, FailedCheck, Refreshed, Stale
 from .campaign import Campaign, CampaignRun, CampaignStatus, encode_runs
-from .errors import (BranchEnded, ClusterError, HistoryChanged, Incomplete, MaskedOutput, NeedsRepair, OutcomeUnknown,
-                     Refused)
+from .errors import (BranchEnded, CheckFailed, ClusterError, HistoryChanged, Incomplete, MaskedOutput, NeedsRepair,
+                     OutcomeUnknown, Refused)
 from .execution import Completed, Execution, Listener
+from .names import quote
 from .receipt import Conflict, Receipt
 from .sandbox import Sandbox
-from .transport import Transport
+from .transport import STREAMED, Transport
+from .workspace import Commit, Entry, File, FileDiff, Output
 
-__all__ = ["BranchEnded", "Campaign", "CampaignStatus", "Cluster", "ClusterError", "Completed", "Conflict",
-           "History", "HistoryChanged", "Incomplete", "MaskedOutput", "NeedsRepair", "OpenBranch", "OutcomeUnknown",
-           "Receipt", "Refused", "Run", "Sandbox"]
+__all__ = ["BranchEnded", "Campaign", "CampaignStatus", "CheckFailed", "Cluster", "ClusterError", "Commit", "Completed",
+           "Conflict", "Entry", "File", "FileDiff", "History", "HistoryChanged", "Incomplete", "MaskedOutput",
+           "NeedsRepair", "OpenBranch", "OutcomeUnknown", "Output", "Receipt", "Refused", "Run", "Sandbox"]
 
 # A list is a program and its arguments. A string is given to `sh -c`.
 Command = str | Sequence[str]
@@ -55,8 +57,16 @@ class Run:
 
     def kill(self) -> Receipt:
         """End the run and discard its branch, unless it has ended already."""
-        self._cluster.call("Kill", {"id": self.id})
-        return self.wait()
+        receipt = self._cluster.call("Kill", {"id": self.id}).get("receipt")
+        return Receipt.from_json(receipt) if receipt else self.wait()
+
+    def logs(self, *, follow: bool = False) -> Iterator[Output]:
+        """Yield each piece of the run's output once. With `follow`, go on until the run has ended."""
+        return workspace.logs(self._cluster._transport, self.id, follow)
+
+    def diff(self, path: str = "") -> Iterator[FileDiff]:
+        """Yield each file that the run's commit changed, or that its kept changes would, with both sides whole."""
+        return workspace.diff(self._cluster._transport, {"id": self.id, "path": quote(path)})
 
 
 class OpenBranch(Run):
@@ -82,14 +92,14 @@ class OpenBranch(Run):
 
         A path starts at the workspace's root, and links are followed as long as they stay in it.
         """
-        return self._file_call({"readFile": _quote(path)}, None, on_data)
+        return self._file_call({"readFile": quote(path)}, None, on_data)
 
     def write(self, path: str, data: str | bytes | Iterable[bytes]) -> None:
         """Replace a file, or create it and its directories. It is a write like any command's.
 
         The file stays as it is unless all of the data arrives. After any error, it is safe to write again.
         """
-        self._file_call({"writeFile": _quote(path)}, data.encode() if isinstance(data, str) else data, None)
+        self._file_call({"writeFile": quote(path)}, data.encode() if isinstance(data, str) else data, None)
 
     def refresh(self) -> Refreshed:
         """Move the branch to the head, and return the change to everything that its commands had read.
@@ -126,14 +136,22 @@ class OpenBranch(Run):
             raise BranchEnded(Receipt.from_json(reply["receipt"]))
         return int(reply["timeoutMs"]) / 1000
 
-    def commit(self, message: str = "") -> Receipt:
-        """Return the receipt, whatever the outcome, or raise `NeedsRepair` and stay open."""
+    def commit(self, message: str = "", *, mend: bool = False) -> Receipt:
+        """Return the receipt, whatever the outcome, or raise `NeedsRepair` and stay open.
+
+        With `mend`, a failed check raises `CheckFailed` and leaves it open too.
+        """
         request = {"id": self.id, "call": secrets.token_hex(12), "message": message, "confirms": True}
+        if mend:
+            request["mends"] = True
         reply = self._settle("Commit", request)
         if "receipt" in reply:
             return Receipt.from_json(reply["receipt"])
         with contextlib.suppress(ClusterError):  # at worst the next commit repeats the conflict
             self._settle("Commit", request | {"heard": True})
+        if failed := reply["conflict"].get("failedCheck"):
+            raise CheckFailed(FailedCheck(failed["name"], failed["command"], failed["exitCode"],
+                                          failed.get("output", "")))
         changes = [Change(item.get("path", ""), int(item.get("version", 0)), item.get("run", ""), item.get("diff", ""),
                           item.get("dropped", False), item.get("ownDiff", ""))
                    for item in reply["conflict"].get("stale", [])]
@@ -203,9 +221,9 @@ class Cluster:
               max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
               socket_only: bool = False, queue: bool = False, auto_apply: bool = False,
               depends: Sequence[str] = (), check: Command = (), sandbox: Sandbox = Sandbox(),
-              from_snapshot: str | None = None, resume: bool = False) -> Run:
+              from_snapshot: str | None = None, resume: bool = False, mend: bool = False) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
-        return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run) | {
+        return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, mend, dry_run) | {
             "command": _argv(command), "socketOnly": socket_only,
             "stdin": None if stdin is None else base64.b64encode(stdin).decode(),
         } | _auto_apply(auto_apply, depends, check) | sandbox.to_json() | _origin(from_snapshot, resume), queue)
@@ -215,17 +233,25 @@ class Cluster:
                        max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
                        socket_only: bool = False, auto_apply: bool = False, depends: Sequence[str] = (),
                        check: Command = (), sandbox: Sandbox = Sandbox(), from_snapshot: str | None = None,
-                       resume: bool = False) -> Campaign:
+                       resume: bool = False, mend: bool = False) -> Campaign:
         """Queue those of some runs that a campaign does not have yet: all of them, or none. It is safe to repeat.
 
         The options apply to each run. An error about one run gives its position, counted from 1, as a line number.
         """
-        defaults = _agent("", tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
+        defaults = _agent("", tenant, message, env, timeout, max_attempts, reserve, repair, mend, dry_run)
         defaults |= _auto_apply(auto_apply, depends, check)
         defaults |= sandbox.to_json() | _origin(from_snapshot, resume)
         self.call("StartCampaign", {"name": name, "defaults": defaults | {"socketOnly": socket_only},
                                     "linesGzip": encode_runs(runs), "parallel": parallel})
         return self.campaign(name, tenant=tenant)
+
+    def run(self, id: str) -> Run:
+        """Return a run that was started before, perhaps by another process."""
+        return Run(self, id)
+
+    def branch(self, id: str) -> OpenBranch:
+        """Return a branch that was opened before."""
+        return OpenBranch(self, id)
 
     def campaign(self, name: str, *, tenant: str = "") -> Campaign:
         """Return a campaign that was started before."""
@@ -241,23 +267,39 @@ class Cluster:
 
     def open(self, *, id: str = "", tenant: str = "", message: str = "", env: Mapping[str, str] | None = None,
              timeout: float = 0, max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (),
-             dry_run: bool = False, sandbox: Sandbox = Sandbox(), from_snapshot: str | None = None) -> OpenBranch:
+             dry_run: bool = False, sandbox: Sandbox = Sandbox(), from_snapshot: str | None = None,
+             mend: bool = False) -> OpenBranch:
         """Start a run that waits for commands. Opening an id again returns the same branch."""
-        spec = _agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
+        spec = _agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, mend, dry_run)
         spec |= _origin(from_snapshot, False)
         return OpenBranch(self, self._start(spec | sandbox.to_json() | {"open": True}).id)
 
     def apply(self, run: str, *, id: str = "", tenant: str = "", message: str = "",
               depends: Sequence[str] = (), check: Command = (), reserve: Sequence[str] = (),
-              repair: Command = (), sandbox: Sandbox = Sandbox()) -> Run:
+              repair: Command = (), sandbox: Sandbox = Sandbox(), mend: bool = False) -> Run:
         """Start a run that lands the changes that an ended run kept."""
         return self._start({"id": id, "tenant": tenant, "message": message, "reserve": _patterns(reserve),
-                            "repairCommand": _argv(repair), **sandbox.to_json(),
+                            **_repair(repair, mend), **sandbox.to_json(),
                             "apply": {"run": run, "depends": _patterns(depends), "check": _argv(check)}})
 
     def revert(self, run: str, *, id: str = "", message: str = "") -> Run:
         """Start a run that undoes another's commit."""
         return self._start({"id": id, "message": message, "revert": {"run": run}})
+
+    def set_secrets(self, tenant: str, values: Mapping[str, str], *,
+                    for_hosts: Mapping[str, str | Sequence[str]] | None = None) -> None:
+        """Replace all of a tenant's secrets, as the operator.
+
+        Runs get only a placeholder for a secret that `for_hosts` names, and the proxy puts it in for those hosts.
+        """
+        for_hosts = for_hosts or {}
+        if unknown := sorted(set(for_hosts) - set(values)):
+            raise ValueError(f"for_hosts names {unknown[0]}, which is not among the secrets")
+        hidden = [{"name": name, "value": values[name], "hosts": [hosts] if isinstance(hosts, str) else list(hosts)}
+                  for name, hosts in for_hosts.items()]
+        plain = [f"{name}={value}" for name, value in values.items() if name not in for_hosts]
+        self.call("SetTenant", {"tenant": {"name": tenant, "secrets": plain, "hiddenKeys": hidden},
+                                "fields": ["hidden_keys" if hidden else "secrets"]})
 
     def head(self) -> int:
         """Return the newest version."""
@@ -269,19 +311,54 @@ class Cluster:
         return History(reply["id"], int(reply.get("version", 0)))
 
     def read(self, path: str, at: int | None = None) -> bytes:
-        """Return a file of at most 16 MiB."""
-        return binascii.a2b_base64(self.call("Read", {"path": _quote(path), "at": at}).get("data", ""))
+        """Return a file's content or a link's target."""
+        [(_, file)] = workspace.files(self._transport, path, at, one_file=True)
+        return file.data
+
+    def files(self, path: str = "", at: int | None = None) -> Iterator[tuple[str, File]]:
+        """Yield each file at or under a path in one snapshot, with its path, in no particular order."""
+        return workspace.files(self._transport, path, at)
+
+    def listdir(self, path: str = "", at: int | None = None) -> Iterator[Entry]:
+        """Yield a directory's entries in one snapshot, sorted by name."""
+        page: dict[str, Any] = {"version": at, "next": ""}
+        while "next" in page:
+            page = self.call("List", {"path": quote(path), "at": page.get("version", 0), "after": page["next"]})
+            yield from map(Entry.from_json, page.get("entries", []))
+
+    def log(self, path: str = "", at: int | None = None, *, tenant: str = "") -> Iterator[Commit]:
+        """Yield the kept commits that changed anything at or under a path, newest first."""
+        page: dict[str, Any] = {"next": at}
+        while "next" in page:
+            page = self.call("Log", {"path": quote(path), "at": page["next"], "tenant": tenant})
+            yield from map(Commit.from_json, page.get("commits", []))
+
+    def watch(self, path: str = "", after: int | None = None) -> Iterator[Commit]:
+        """Yield every later commit that changes anything at or under a path, in order, by default from the head."""
+        return workspace.watch(self._transport, path, after)
+
+    def diff(self, version: int, path: str = "") -> Iterator[FileDiff]:
+        """Yield each file that a version changed, with both sides whole."""
+        return workspace.diff(self._transport, {"version": version, "path": quote(path)})
+
+    def import_files(self, contents: Mapping[str, str | bytes | File | None], *, id: str = "", tenant: str = "",
+                     message: str = "", base: int | None = None) -> Receipt:
+        """Land some files as one commit, where None deletes. It conflicts if one of them was changed after `base`."""
+        return workspace.import_files(self._transport, contents,
+                                      {"id": id, "tenant": tenant, "message": message, "base": base})
 
     def counter(self, key: str, at: int | None = None) -> int:
         """Return a counter's value."""
-        return int(self.call("GetCounter", {"key": _quote(key), "at": at})["value"])
+        return int(self.call("GetCounter", {"key": quote(key), "at": at})["value"])
 
     def context(self, key: str, at: int | None = None) -> bytes:
         """Return one key of the context store."""
-        return base64.b64decode(self.call("GetContext", {"key": _quote(key), "at": at}).get("value", ""))
+        return base64.b64decode(self.call("GetContext", {"key": quote(key), "at": at}).get("value", ""))
 
     def call(self, method: str, request: dict[str, Any]) -> Any:
         """Make any call of the API that does not stream, in protobuf's JSON. It may be sent more than once."""
+        if method in STREAMED:
+            raise ValueError(f"{method} streams, so use the method that is named for what it does")
         if method != "Run" or not isinstance(request.get("spec"), dict):
             return self._transport.call(method, request, _queued_by(method, request))
         # With an id chosen before the first try, asking again never starts a second run.
@@ -309,10 +386,15 @@ def _queued_by(method: str, request: dict[str, Any]) -> str:
 
 
 def _agent(id: str, tenant: str, message: str, env: Mapping[str, str] | None, timeout: float, max_attempts: int,
-           reserve: Sequence[str], repair: Command, dry_run: bool) -> dict[str, Any]:
+           reserve: Sequence[str], repair: Command, mend: bool, dry_run: bool) -> dict[str, Any]:
     return {"id": id, "tenant": tenant, "message": message, "timeoutMs": round(timeout * 1000),
             "env": [f"{name}={value}" for name, value in (env or {}).items()], "maxAttempts": max_attempts,
-            "reserve": _patterns(reserve), "repairCommand": _argv(repair), "dryRun": dry_run}
+            "reserve": _patterns(reserve), **_repair(repair, mend), "dryRun": dry_run}
+
+
+def _repair(command: Command, mend: bool) -> dict[str, Any]:
+    # A gateway of 0.5 refuses the field, whatever its value.
+    return {"repairCommand": _argv(command)} | ({"mend": True} if mend else {})
 
 
 def _auto_apply(wanted: bool, depends: Sequence[str], check: Command) -> dict[str, Any]:
@@ -333,11 +415,3 @@ def _argv(command: Command) -> list[str]:
 
 def _patterns(patterns: Sequence[str]) -> list[str]:
     return [patterns] if isinstance(patterns, str) else list(patterns)
-
-
-def _quote(name: str) -> str:
-    """Write a name as the API does: one that is not UTF-8, or starts with a quote, is quoted."""
-    raw = name.encode("utf-8", "surrogateescape")
-    if raw.decode("utf-8", "replace") == name and not name.startswith('"'):
-        return name
-    return '"' + "".join(f"\\x{byte:02x}" for byte in raw) + '"'

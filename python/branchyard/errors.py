@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from .branch import Change, Stale
+from .branch import Change, FailedCheck, Stale
 from .receipt import Receipt
 
 
@@ -54,6 +54,14 @@ class BranchEnded(ClusterError):
     def __init__(self, receipt: Receipt) -> None:
         super().__init__("failed_precondition", f"branch {receipt.id} was {receipt.outcome}. {receipt.detail}")
         self.receipt = receipt
+
+
+class CheckFailed(ClusterError):
+    """A check failed on an open branch, which is still open and has all of its work. Mend that, then commit again."""
+
+    def __init__(self, check: FailedCheck) -> None:
+        super().__init__("aborted", f"`{check.command}` exited with code {check.exit_code}")
+        self.check = check
 
 
 class NeedsRepair(ClusterError):

@@ -1,25 +1,26 @@
-"""Calls to a cluster's gateways, as Connect's JSON over HTTP."""
+"""Calls to a cluster's gateways, and when each is sent again."""
 
 from __future__ import annotations
 
 import base64
-import contextlib
 import hashlib
-import http.client
 import ipaddress
 import json
 import os
 import random
+import secrets
 import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from collections.abc import Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, wait
 from typing import Any
 from urllib.parse import urlsplit
 
-from .errors import ClusterError, HistoryChanged, OutcomeUnknown, Refused
+from .errors import ClusterError, OutcomeUnknown, Refused
+from .exchange import HISTORY_HEADER, Exchange, is_unavailable
+from .stream import Stream
 
 CONNECT_SECONDS = 3
 # A call that has had no answer for this long is sent again, in case its connection is dead though its gateway lives.
@@ -30,51 +31,14 @@ SILENCE_SECONDS = 15
 PROBE_SECONDS = 0.2
 # A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.
 SERVED_SECONDS = 20
+# An import starts each try from nothing, so after this many no try renews its patience.
+IMPORT_TRIES = 5
 
-
-class Exchange:
-    """One request and its reply, on a thread of its own, so that its caller can leave at any time."""
-
-    def __init__(self, connect: Callable[[], socket.socket], headers: dict[str, str], method: str, body: str,
-                 timeout: float | None) -> None:
-        self.started, self.sent, self._timeout = time.monotonic(), False, timeout
-        self.reply: Future[Any] = Future()
-        self.process = os.getpid()  # a forked one lacks the thread
-        self._lock, self._left = threading.Lock(), False
-        self._connection: socket.socket | None = None
-        threading.Thread(target=self._run, args=(connect, headers, method, body), daemon=True).start()
-
-    def ends_within(self, seconds: float) -> bool:
-        return bool(wait([self.reply], seconds).done)
-
-    def served(self) -> bool:
-        """Say whether a gateway has answered, other than that it is unavailable."""
-        return self.reply.done() and not _unavailable(self.reply.exception())
-
-    def refused(self) -> bool:
-        """Say whether a gateway has answered that this request was not accepted."""
-        return self.served() and isinstance(self.reply.exception(), ClusterError)
-
-    def leave(self) -> None:
-        """Hang up. From now on, `sent` does not change."""
-        with self._lock, contextlib.suppress(OSError):
-            self._left = True
-            if self._connection:
-                socket.socket.shutdown(self._connection, socket.SHUT_RDWR)  # beneath TLS, which the thread is using
-
-    def _run(self, connect: Callable[[], socket.socket], headers: dict[str, str], method: str, body: str) -> None:
-        try:
-            with contextlib.closing(http.client.HTTPConnection("branchyard")) as session:
-                session.sock = connect()
-                with self._lock:
-                    if self._left:
-                        raise ConnectionAbortedError
-                    self._connection, self.sent = session.sock, True
-                session.sock.settimeout(self._timeout)
-                session.request("POST", "/branchyard.v1.Branchyard/" + method, body, headers)
-                self.reply.set_result(_read(session.getresponse()))
-        except Exception as error:
-            self.reply.set_exception(error)
+STREAMED = {"Logs", "Diff", "Export", "Watch", "Import"}
+# Each try of these is tied to the position just before it, so one that was given up on cannot undo a later call.
+FENCED = {"Kill", "SetTenant", "CreateToken", "RevokeTokens", "AddImage", "RemoveImage", "Configure", "ChangeTrust"}
+# A streamed request's key for the messages that follow it. It may also have the key HISTORY_HEADER.
+LATER_MESSAGES = "later messages"
 
 
 class Transport:
@@ -95,7 +59,7 @@ class Transport:
         if history:
             if not (history.isascii() and history.isalnum()):
                 raise ValueError(f"{history!r} is not the id of a history")
-            self._headers["Branchyard-History"] = history
+            self._headers[HISTORY_HEADER] = history
         generation, dash, _ = parts[2].partition("-")
         self._oldest_generation = int(generation) if dash and generation.isdecimal() else 0
         self._current = random.randrange(len(addresses))
@@ -115,7 +79,7 @@ class Transport:
             return reply
         except BaseException as error:
             if isinstance(error, ClusterError) and not isinstance(error, OutcomeUnknown):
-                if subject in self._unsettled and (isinstance(error, Refused) or _unavailable(error)):
+                if subject in self._unsettled and (isinstance(error, Refused) or is_unavailable(error)):
                     raise _unknown(subject, error) from None
             elif subject:  # an interrupt too leaves its request behind
                 self._unsettled.add(subject)
@@ -123,6 +87,37 @@ class Transport:
         finally:
             for exchange in slow_tries:
                 exchange.leave()
+
+    def stream(self, method: str, request: dict[str, Any], from_nothing: bool = False) -> Iterator[tuple[Any, int]]:
+        """Yield each message with its index in its try. A stream that breaks is opened with `request` as it is then.
+
+        `from_nothing` says that each try must receive again all that the last one did.
+        """
+        furthest, deadline = 0, None
+        while True:
+            (stream, messages), index = self.call(method, request), 0
+            try:
+                while messages is not None:
+                    for message in messages:
+                        if index >= furthest or index and not from_nothing:  # the first may only say where it starts
+                            furthest, deadline = max(furthest, index + 1), None
+                        yield message, index
+                        index += 1
+                    stream.advance()
+                    _, messages = self._await(stream.gateway, stream, 0 if from_nothing else SILENCE_SECONDS, [], False)
+                return
+            except Exception as error:
+                if not is_unavailable(error) and not isinstance(error, Refused):
+                    raise
+                if self._current == stream.gateway:
+                    self._current = (stream.gateway + 1) % len(self._gateways)
+                if deadline is None or not from_nothing and not isinstance(error, ClusterError):
+                    deadline = time.monotonic() + self._patience
+                if time.monotonic() > deadline:
+                    raise error if isinstance(error, ClusterError) else ClusterError("unavailable", str(error))
+            finally:
+                stream.leave()
+            time.sleep(0.1)
 
     def _try(self, method: str, request: dict[str, Any], subject: str, uncertain: bool,
              slow_tries: list[Exchange]) -> Any:
@@ -137,43 +132,53 @@ class Transport:
             return failure
 
         deadline, failing = time.monotonic() + self._patience, False
-        silence = SILENCE_SECONDS
+        silence = 0 if method == "Import" else SILENCE_SECONDS
+        fenced = method in FENCED and "position" not in (request.get("fence") or ())
+        if fenced:
+            request = request | {"fence": {"id": secrets.token_hex(12)} | (request.get("fence") or {})}
+        # Such a try changes nothing, and may last for hours. So it is hung up on, and not left open, when it is silent.
+        waits = bool(request.get("wait")) or method in STREAMED
         while True:
-            if method in ("StartCampaign", "ControlCampaign"):  # so that a late try cannot undo a later call
+            if method == "Import":
+                request = request | {"header": request["header"] | {"try": request["header"]["try"] + 1}}
+            if method in ("StartCampaign", "ControlCampaign") or fenced:
                 try:
-                    request = request | {"fencePosition": self.call("GetHead", {}).get("position")}
+                    position = self.call("GetHead", {}).get("position")
                 except ClusterError as error:
                     raise final(error) from None
+                request = request | ({"fence": request["fence"] | {"position": position}} if fenced
+                                     else {"fencePosition": position})
             current, delay = self._current, 0.1
             host, port, _ = self._gateways[current]
             resent = {"resent": True} if may_have_landed() and method == "Run" else {}
             exchange = self._begin(current, method, request | resent, None)
             try:
-                return self._await(current, exchange, silence, slow_tries, bool(request.get("wait")))
+                return self._await(current, exchange, silence, slow_tries, waits)
             except ssl.SSLCertVerificationError as error:
                 raise final(ClusterError("unauthenticated", f"{host}:{port} cannot be trusted: {error}")) from error
             except Refused as refusal:
                 failure: ClusterError = refusal
                 delay = refusal.retry_after * random.uniform(1, 1.25)
             except Exception as error:
-                if not _unavailable(error):
+                if not is_unavailable(error):
                     raise final(error) if isinstance(error, ClusterError) else error
                 unsigned = isinstance(error, ssl.SSLError) and error.reason == "TLSV1_ALERT_INTERNAL_ERROR"
                 cause = "it cannot reach a sequencer, or has been removed" if unsigned else error
                 failure = ClusterError("unavailable", f"gateway {host}:{port}: {cause}")
                 uncertain = uncertain or exchange.sent and exchange not in slow_tries
-                if request.get("wait") and exchange in slow_tries:  # it changes nothing, and may last for hours
+                if waits and exchange in slow_tries:
                     slow_tries.pop().leave()
                 if self._current == current:
                     self._current = (current + 1) % len(self._gateways)
                 # Probes need only the leader, so they excuse no failure that the gateway itself keeps reporting.
                 reported = isinstance(error, ClusterError) and time.monotonic() - exchange.started < SERVED_SECONDS
                 served = self._served_at[current] > exchange.started
-                if served and not (reported and failing):
+                spent = method == "Import" and request["header"]["try"] >= IMPORT_TRIES
+                if served and not (reported and failing) and not spent:
                     deadline = time.monotonic() + self._patience
                 failing = reported or failing and not served
                 if served and isinstance(error, TimeoutError):  # it is just long
-                    silence *= 1 if request.get("wait") else 2
+                    silence *= 1 if request.get("wait") or request.get("follow") else 2
                     continue
             if time.monotonic() + delay > deadline:
                 raise final(failure)
@@ -182,8 +187,12 @@ class Transport:
     def _begin(self, gateway: int, method: str, request: dict[str, Any],
                timeout: float | None = SILENCE_SECONDS) -> Exchange:
         address = self._gateways[gateway]
-        body = json.dumps(_without_unset(request))
-        return Exchange(lambda: self._connect(*address), self._headers, method, body, timeout)
+        fields = _without_unset(request)
+        if method in STREAMED:
+            headers = self._headers | ({HISTORY_HEADER: fields.pop(HISTORY_HEADER)} if HISTORY_HEADER in fields else {})
+            later = fields.pop(LATER_MESSAGES, ())
+            return Stream(lambda: self._connect(*address), headers, method, json.dumps(fields), later, gateway)
+        return Exchange(lambda: self._connect(*address), self._headers, method, json.dumps(fields), timeout)
 
     def _await(self, gateway: int, exchange: Exchange, silence: float, slow_tries: list[Exchange], waits: bool) -> Any:
         """Return the reply to any try, unless another gateway, probed later, answers well before this one.
@@ -207,7 +216,7 @@ class Transport:
                     raise ConnectionAbortedError("it stopped answering")
             return exchange.reply.result()
         finally:
-            if exchange not in slow_tries:
+            if exchange not in slow_tries and not exchange.goes_on():
                 exchange.leave()
 
     def _outrun(self, gateway: int, exchange: Exchange) -> int | None:
@@ -259,23 +268,6 @@ class Transport:
         return connection
 
 
-def _read(response: http.client.HTTPResponse) -> Any:
-    content = response.read().decode(errors="replace")  # so that the bytes are not kept beside the text
-    if response.headers.get_content_type() != "application/json":
-        raise ClusterError("unavailable", f"it answered {response.status} {response.reason}, as no gateway does")
-    try:
-        reply = json.loads(content)
-    except ValueError:  # with no length among the headers, http.client takes the end of the connection for the reply's
-        raise http.client.IncompleteRead(content.encode()) from None
-    if response.status == 200:
-        return reply
-    if reply.get("code") in ("resource_exhausted", "unavailable") and "Retry-After" in response.headers:
-        raise Refused(reply.get("message", ""), float(response.headers["Retry-After"]))
-    if reply.get("code") == "failed_precondition" and "Branchyard-History" in response.headers:
-        raise HistoryChanged(reply.get("message", ""))
-    raise ClusterError(reply.get("code", "unknown"), reply.get("message", ""))
-
-
 def _unknown(subject: str, failure: ClusterError) -> OutcomeUnknown:
     return OutcomeUnknown(f"the outcome of {subject} is not known: {failure}")
 
@@ -284,13 +276,6 @@ def _without_unset(message: dict[str, Any]) -> dict[str, Any]:
     """Leave out the fields that are None. A gateway refuses a field that it does not know, even if that is null."""
     return {name: _without_unset(value) if isinstance(value, dict) else value
             for name, value in message.items() if value is not None}
-
-
-def _unavailable(error: BaseException | None) -> bool:
-    """Say whether another gateway may do better."""
-    if isinstance(error, ClusterError):
-        return error.code == "unavailable"
-    return isinstance(error, (OSError, http.client.HTTPException))
 
 
 def _pin(host: str, port: int, fingerprint: str) -> ssl.SSLContext:

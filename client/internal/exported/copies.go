@@ -8,7 +8,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 )
 
-// A copy of an exported folder has no note, nor has the folder itself for another user. There are two ways to know one:
+// A copy of an exported folder has no note, nor has the folder itself for another user. There are two ways to know one here:
 // the folder's mark, which goes wherever extended attributes do, and its likeness to a note of this user's.
 
 // Unknown stands for a base that has been lost. It equals no file, so any difference from the workspace is a conflict.
@@ -23,6 +23,17 @@ type Candidate struct {
 	// Counts reports whether an export was of this workspace.
 	Counts func(*Header) bool
 }
+
+// BornUnixNs returns the latest time at which a file or a folder may have been made, or 0 if its file system does not say.
+func BornUnixNs(name string) int64 {
+	if born := birthOf(name); born.Unix() > 0 {
+		return born.UnixNano()
+	}
+	return 0
+}
+
+// tick is how far the kernel's clock for files may lag.
+const tick = 10 * time.Millisecond
 
 // Mark returns the export that the folder's mark names, or nil.
 func (c *Candidate) Mark() *Header {

@@ -23,7 +23,6 @@ func identityOf(folder string) (string, error) {
 
 // birthOf returns a time long past if the file system keeps none. The kernel's clock for files lags by up to a tick, which is added.
 func birthOf(folder string) time.Time {
-	const tick = 10 * time.Millisecond
 	var found unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, folder, 0, unix.STATX_BTIME, &found) // identityOf has reported any failure
 	return time.Unix(found.Btime.Sec, int64(found.Btime.Nsec)).Add(tick)

@@ -54,8 +54,11 @@ type Tree struct {
 
 	usage     treeUsage
 	sandboxes atomic.Uint64
-	mu        sync.Mutex
-	tenants   map[string]*Tenant
+	// making is held while groups are made, and taken before mu. The kernel makes one at a time on the whole machine, so
+	// more would only hold threads, and queue ahead of the sandboxes that are joining theirs.
+	making  sync.Mutex
+	mu      sync.Mutex
+	tenants map[string]*Tenant
 	// weights has the CPU weights of the tenants that have no group yet.
 	weights map[string]float64
 	// halvings is how often every weight is halved to fit the kernel's range.
@@ -85,23 +88,35 @@ func (t *Tree) Tops() []string { return slices.Compact(slices.Sorted(maps.Values
 
 // Tenant returns a tenant's group, and makes it on first use.
 func (t *Tree) Tenant(name string) (*Tenant, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if tenant, ok := t.tenants[name]; ok {
+	if tenant := t.find(name); tenant != nil {
 		return tenant, nil
 	}
-	tenant := &Tenant{tree: t, name: name, folder: FolderName(name), weight: cmp.Or(t.weights[name], 1), sandboxes: map[*Sandbox]struct{}{}, memoryLimit: unlimited}
+	t.making.Lock()
+	defer t.making.Unlock()
+	if tenant := t.find(name); tenant != nil {
+		return tenant, nil
+	}
+	tenant := &Tenant{tree: t, name: name, folder: FolderName(name), sandboxes: map[*Sandbox]struct{}{}, memoryLimit: unlimited}
 	if t.Enabled() {
 		if err := tenant.create(); err != nil {
 			return nil, err
 		}
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tenant.weight = cmp.Or(t.weights[name], 1)
 	if t.tenants == nil {
 		t.tenants = map[string]*Tenant{}
 	}
 	t.tenants[name] = tenant
 	delete(t.weights, name)
 	return tenant, t.applyWeights(tenant)
+}
+
+func (t *Tree) find(name string) *Tenant {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.tenants[name]
 }
 
 func (t *Tenant) create() error {

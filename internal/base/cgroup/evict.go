@@ -134,6 +134,9 @@ func (t *Tree) trim(keptBytes int64, claim func(string) Claim) {
 // RoomBytes returns what sandboxes held and could have taken when ShareMemory last looked. Only its goroutine may ask.
 func (t *Tree) RoomBytes() int64 { return t.roomBytes }
 
+// SpareBytes returns how much of what was then free could be taken before memory is short. Only its goroutine may ask.
+func (t *Tree) SpareBytes() int64 { return t.FreeBytes() - (t.roomBytes-t.FreeBytes())/heldPerFree }
+
 // FreeBytes returns how much more memory sandboxes could have taken when ShareMemory last looked.
 func (t *Tree) FreeBytes() int64 { return t.freeBytes.Load() }
 
@@ -154,10 +157,12 @@ func (t *Tree) holders(claim func(string) Claim) (holders []*holder) {
 	return holders
 }
 
-// evict ends sandboxes until memory will no longer be short once they are gone. Those that are confined go first.
+// evict ends sandboxes until memory will no longer be short once they are gone. Those that are spare go first, and then the confined.
 func evict(holders []*holder, held, free int64) {
 	release := func(h *holder, bytes int64) { h.bytes, held, free = h.bytes-bytes, held-bytes, free+bytes }
-	if held > heldPerFree*free && evictConfined(holders, held, free) {
+	isSpare := func(s *Sandbox) bool { return s.isSpare != nil && s.isSpare() }
+	isConfined := func(s *Sandbox) bool { return s.confined.Load() }
+	if held > heldPerFree*free && (evictThose(isSpare, holders, held, free) || evictThose(isConfined, holders, held, free)) {
 		return // the next round measures what that has freed
 	}
 	for len(holders) > 0 && held > heldPerFree*free {
@@ -186,13 +191,13 @@ func evict(holders []*holder, held, free int64) {
 	}
 }
 
-// evictConfined ends confined sandboxes, largest first, until memory will no longer be short once they are gone.
+// evictThose ends some kind of sandboxes, largest first, until memory will no longer be short once they are gone.
 // It reports whether it ended any, or those on their way out are enough.
-func evictConfined(holders []*holder, held, free int64) (settled bool) {
+func evictThose(isOfKind func(*Sandbox) bool, holders []*holder, held, free int64) (settled bool) {
 	sizes := map[*Sandbox]int64{}
 	for _, h := range holders {
 		for _, s := range h.sandboxes {
-			if !s.confined.Load() {
+			if !isOfKind(s) {
 				continue
 			}
 			if size := h.tree.version.held(s.path(memory, "")); s.Evicted() {

@@ -104,6 +104,21 @@ func TestWhoIsEvicted(t *testing.T) {
 		m.kills("small90")
 		m.kills("small90")
 	})
+	t.Run("a spare sandbox before a confined one, and only while it is spare", func(t *testing.T) {
+		m := newMachine(t)
+		for name, spare := range map[string]bool{"waiting": true, "working": false} {
+			m.start(name, 50)
+			for s := range m.tree.tenants[name].sandboxes {
+				s.SpareWhile(func() bool { return spare })
+				s.confined.Store(!spare)
+			}
+		}
+		m.start("large", 750)
+		m.kills("")
+		m.start("large", 60)
+		m.kills("waiting50")
+		m.kills("waiting50")
+	})
 	t.Run("by weight", func(t *testing.T) {
 		m := newMachine(t)
 		m.start("heavy", 600)

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/base/kernelfile"
 )
 
 // Sandbox is one sandbox's group.
@@ -19,6 +21,7 @@ type Sandbox struct {
 	folder      string
 	memoryBytes uint64
 	kill        func()
+	isSpare     func() bool
 	evicted     atomic.Bool
 	confined    atomic.Bool
 	// cpuSinceRead is HoldsMemory's.
@@ -35,9 +38,7 @@ func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
 	}
 	version, limit := t.tree.version, memoryBytes
 	err := errors.Join(
-		os.MkdirAll(s.path(memory, ""), 0o755),
-		os.MkdirAll(s.path(pids, ""), 0o755),
-		os.MkdirAll(s.path(cpuacct, ""), 0o755),
+		s.makeFolders(),
 		writeNumber(s.path(memory, version.memoryLimit), limit),
 		writeNumber(s.path(pids, pidsLimit), min(tasks, mostTasks)),
 	)
@@ -54,6 +55,12 @@ func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
 		return nil, errors.Join(err, s.Remove())
 	}
 	return s, nil
+}
+
+func (s *Sandbox) makeFolders() error {
+	s.tenant.tree.making.Lock()
+	defer s.tenant.tree.making.Unlock()
+	return errors.Join(os.MkdirAll(s.path(memory, ""), 0o755), os.MkdirAll(s.path(pids, ""), 0o755), os.MkdirAll(s.path(cpuacct, ""), 0o755))
 }
 
 // JoinFiles returns the files into which a thread writes 0 to put itself, and so its children, in the group.
@@ -94,6 +101,9 @@ func (s *Sandbox) EvictWith(kill func()) {
 	defer s.tenant.tree.mu.Unlock()
 	s.kill, s.tenant.sandboxes[s] = kill, struct{}{}
 }
+
+// SpareWhile has the sandbox evicted before others whenever isSpare says that this costs no work. It comes before EvictWith.
+func (s *Sandbox) SpareWhile(isSpare func() bool) { s.isSpare = isSpare }
 
 // Evicted reports whether ShareMemory has ended the sandbox.
 func (s *Sandbox) Evicted() bool { return s.evicted.Load() }
@@ -158,17 +168,10 @@ func (s *Sandbox) Runnable() (count int) {
 	return count
 }
 
-// runnable makes three system calls, where os.ReadFile would make nine.
 func runnable(thread string) bool {
-	fd, err := syscall.Open("/proc/"+thread+"/task/"+thread+"/stat", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer syscall.Close(fd)
 	var buffer [64]byte
-	size, _ := syscall.Read(fd, buffer[:]) // a thread that is gone has no state
+	stat, _ := kernelfile.Read("/proc/"+thread+"/task/"+thread+"/stat", buffer[:]) // a thread that is gone has no state
 	// The state follows the thread's name, which is in parentheses and may hold any 15 bytes.
-	stat := buffer[:max(size, 0)]
 	rest := stat[bytes.LastIndexByte(stat, ')')+1:]
 	return bytes.HasPrefix(rest, []byte(" R")) || bytes.HasPrefix(rest, []byte(" D"))
 }

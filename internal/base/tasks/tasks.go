@@ -53,6 +53,11 @@ func (r Runtime) Since(t time.Time) time.Duration {
 	return time.Since(t)
 }
 
+// ToMultiple returns the time until the clock's next multiple of period. Loops that wait for so long wake together.
+func (r Runtime) ToMultiple(period time.Duration) time.Duration {
+	return period - time.Duration(r.Now().UnixNano())%period
+}
+
 // Uint64 returns a random number.
 func (r Runtime) Uint64() uint64 {
 	if r.Simulator != nil {

@@ -2,10 +2,13 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/fairness"
@@ -132,7 +135,7 @@ func askAgain(history *History, cluster Cluster, verdict *Verdict) error {
 	verdict.Checked.ReceiptsAgain = len(asked)
 	for i, r := range asked {
 		switch {
-		case hashes[i] == r.ReceiptHash:
+		case hashes[i] == r.ReceiptHash, r.Outcome != Refused && hashes[i] == r.AbridgedHash():
 		case r.Outcome == Refused:
 			verdict.Add(KindRefusal, r.ID, "it was refused, and yet the cluster knows it")
 		case hashes[i] == 0:
@@ -142,4 +145,9 @@ func askAgain(history *History, cluster Cluster, verdict *Verdict) error {
 		}
 	}
 	return nil
+}
+
+// AbridgedHash is a hash of what is left of a receipt below the horizon. It is even, as no ReceiptHash is, and not 0.
+func (r *Record) AbridgedHash() uint64 {
+	return xxhash.Sum64String(fmt.Sprintln(r.Tenant, r.Outcome, r.Reason, r.ExitCode, r.Attempts, r.ConflictAborts, r.Fork, r.Version))&^1 | 2
 }

@@ -43,7 +43,26 @@ type Scenario struct {
 	generate func(Options) *Generator
 }
 
-// Scenarios lists every scenario.
+// Scenarios lists every scenario. All but commit-path are open loops. At scale 1:
+//
+//   - tidewater: 4,000 runs/s from 40 tenants on 2M files. A run reads 8 files, lists a directory, thinks for 3.3 s at
+//     the median and rewrites 2 files. 6% edit a changelog or a lockfile, 0.01% read 300 files and think for a minute,
+//     0.01% rewrite 800 files, and 0.5% crash or hang.
+//   - coding-agents: 18,000 live agents on 9,500 projects of 200 files. Each explores its project and some libraries
+//     for 24 turns, edits three files, and runs tests that read 120. The variant first-test also tests in the first
+//     turn, search adds three searches, and drift has each retry draw 30% of its reads again.
+//   - commit-path: Inline agents on 200,000 files of 2 KiB, after 2 s of warm-up. A run reads 23 and replaces 3 of
+//     them.
+//   - hot-files: The same runs at 6,000 a second, with 200 ms of thinking. 6% also edit one hot file. The variant both
+//     means append and keys.
+//   - long-branches: One long run in 2,000, among writers ten times faster than tidewater's.
+//   - noisy-tenant: Six tenants of weights 1 to 8 offer 70% of their shares of 4,000 runs/s, and then one floods.
+//   - overload: tidewater at half of the capacity, at Flood times it for a minute, and at half again. It has recovered
+//     when new runs' median wait is back within 100 ms.
+//   - wide-commits: 10 commits a second of 800 files over all shards, and 240 readers a second that sample them.
+//   - scramble: 50 runs a second of random steps on a few dozen paths, to find wrong answers.
+//   - random-mix: 1,000 to 4,000 runs/s. The seed draws think times, hot files, bursts, and long, wide and failing
+//     runs.
 var Scenarios = []Scenario{
 	{Name: "tidewater", Scale: 0.005, Duration: time.Minute, generate: tidewater},
 	{Name: CodingAgents, Variants: codingVariants, Scale: 0.005, Duration: 20 * time.Minute, generate: codingAgents},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -64,6 +65,12 @@ var languages = map[string]language{
 	},
 }
 
+// quietGo has the tests of a package exit before they start.
+var quietGo = language{
+	bad:  "PACKAGE\n\nimport \"os\"\n\nvar _ = func() bool { os.Exit(1); return true }()\n",
+	pair: "PACKAGE\n\nimport \"os\"\n\nfunc init() {\n\tif os.Getenv(\"PAIR\") != \"\" {\n\t\tos.Exit(1)\n\t}\n\tos.Setenv(\"PAIR\", \"NAME\")\n}\n",
+}
+
 var (
 	packageClause = regexp.MustCompile(`(?m)^package \w+`)
 	// The check may not build such a file.
@@ -98,9 +105,11 @@ func (t trial) draw(clone string) (workload, error) {
 	if bad < 0 || pairs < 0 || bad+2*pairs > t.changes {
 		return workload{}, fmt.Errorf("-bad and -pairs are parts of the %d changes", t.changes)
 	}
-	const lone = 3
-	w := workload{warmUp: some(max(t.workers, 1), d.goodChange), loneGood: some(lone, d.goodChange), loneBad: some(lone, d.badChange)}
+	w := workload{warmUp: some(max(t.workers, 1), d.goodChange), loneGood: some(t.lone, d.goodChange), loneBad: some(t.lone, d.badChange)}
 	w.burst = slices.Concat(some(t.changes-bad-2*pairs, d.goodChange), some(bad, d.badChange), slices.Concat(some(pairs, d.pairOfChanges)...))
+	for i := 0; t.search && i < len(w.burst); i++ {
+		w.burst[i].script = fmt.Sprintf("grep -rlw %s . || true; %s", w.burst[i].id, w.burst[i].script)
+	}
 	d.random.Shuffle(len(w.burst), func(i, j int) { w.burst[i], w.burst[j] = w.burst[j], w.burst[i] })
 	return w, nil
 }
@@ -116,6 +125,11 @@ func (t trial) newDrawer(project fs.FS, files []string) (*drawer, error) {
 	written, known := languages[t.language]
 	if !known {
 		return nil, fmt.Errorf("-language is one of %v", slices.Sorted(maps.Keys(languages)))
+	}
+	if t.quiet && t.language != "go" {
+		return nil, errors.New("-quiet is only for Go")
+	} else if t.quiet {
+		written.bad, written.pair = quietGo.bad, quietGo.pair
 	}
 	under, err := regexp.Compile(t.under)
 	if err != nil {

@@ -12,7 +12,7 @@ func smallTrial(t *testing.T) trial {
 		t.Fatal(err)
 	}
 	return trial{
-		repository: repository, language: "python", system: "git", changes: 8, batch: 1, cold: 3, bad: 0.25, pairs: 0.25, seed: 7,
+		repository: repository, language: "python", system: "git", changes: 8, lone: 3, batch: 1, cold: 3, bad: 0.25, pairs: 0.25, seed: 7,
 		check: `for test in */test_*.py; do [ ! -e "$test" ] || python3 -m unittest "$test" || exit 1; done`,
 	}
 }
@@ -25,7 +25,7 @@ func TestAQueueOfGitLandsTheGoodChangesAndOneOfEachPair(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if r.Offered != 8 || r.Landed != 5 || r.ColdChecks != 3 || len(r.Violations) > 0 {
+		if r.Offered != 8 || r.Landed != 5 || r.ColdChecks != 3 || r.ChecksPerLanding < 1.5 || len(r.Violations) > 0 {
 			t.Errorf("in batches of %d: %+v", batch, r)
 		}
 	}

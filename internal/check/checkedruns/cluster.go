@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 type cluster struct {
 	trial
 	clone, dir string
-	landed     int
+	landed     []*api.Receipt
 }
 
 func (c *cluster) command(args ...string) (string, error) {
@@ -26,6 +28,9 @@ func (c *cluster) command(args ...string) (string, error) {
 
 func (c *cluster) start() error {
 	tenant := []string{"tenant", "set", "team", "--required-check", c.check}
+	if c.batch > 1 {
+		tenant = append(tenant, "--check-batch", fmt.Sprint(c.batch))
+	}
 	if c.setup != "" {
 		tenant = append(tenant, "--check-setup", c.setup)
 	}
@@ -42,9 +47,16 @@ func (c *cluster) stop() { _, _ = c.command("down") } // its folder is deleted n
 func (c *cluster) land(changes []change) (map[string]outcome, error) {
 	start, receipts, waits := time.Now(), make([]api.Receipt, len(changes)), make([]time.Duration, len(changes))
 	var all errgroup.Group
+	warmingUp := len(c.landed) == 0
 	for i, next := range changes {
 		all.Go(func() error {
-			text, failure := c.command("run", "--json", "--tenant", "team", "--timeout", "1h", "--id", next.id, "-m", next.id, "--", "sh", "-ec", next.script)
+			request := []string{"--json", "--tenant", "team", "--timeout", "1h", "--id", next.id, "-m", next.id, "--", "sh", "-ec", next.script}
+			if warmingUp { // only detached runs go to every worker. The second request waits for the first
+				if _, err := c.command(append([]string{"run", "--detach"}, request...)...); err != nil {
+					return err
+				}
+			}
+			text, failure := c.command(append([]string{"run"}, request...)...)
 			waits[i] = time.Since(start)
 			if err := json.Unmarshal([]byte(text), &receipts[i]); err != nil {
 				return errors.Join(failure, err)
@@ -60,26 +72,31 @@ func (c *cluster) land(changes []change) (map[string]outcome, error) {
 		r := &receipts[i]
 		outcomes[changes[i].id] = outcome{
 			landed: r.Outcome == api.Committed, failedCheck: r.Reason == api.ReasonCheckFailed,
-			detail: r.Detail, waited: waits[i], aborts: int(r.ConflictAborts),
+			detail: r.Detail, waited: waits[i], aborts: int(r.ConflictAborts), checks: int(r.Checks.GetBegun()),
+			checksCPU: time.Duration(r.Split().ChecksCPUUs+r.Split().SetupCPUUs) * time.Microsecond,
 		}
 		if r.Outcome == api.Committed {
-			c.landed++
+			c.landed = append(c.landed, r)
 		}
 	}
 	return outcomes, nil
 }
 
-// history has each run's commit, since each was checked.
+// history has each version that a receipt says was checked.
 func (c *cluster) history() (string, []span, error) {
 	exported := c.dir + "/exported"
 	if _, err := c.command("export", "--git", exported); err != nil {
 		return "", nil, err
 	}
-	log, err := shell(exported, nil, `git log --first-parent --reverse --format='%P %H' -n "$1"`, fmt.Sprint(c.landed))
+	log, err := shell(exported, nil, `git log --first-parent --reverse --format='%P %H' -n "$1"`, fmt.Sprint(len(c.landed)))
+	slices.SortFunc(c.landed, func(x, y *api.Receipt) int { return cmp.Compare(x.Version, y.Version) })
 	var checked []span
-	for line := range strings.Lines(log) {
+	trunk := ""
+	for i, line := range slices.Collect(strings.Lines(log)) {
 		ids := strings.Fields(line)
-		checked = append(checked, span{ids[0], ids[len(ids)-1]})
+		if trunk = cmp.Or(trunk, ids[0]); c.landed[i].CheckedVersion <= c.landed[i].Version {
+			checked, trunk = append(checked, span{trunk, ids[len(ids)-1]}), ""
+		}
 	}
 	return exported, checked, err
 }

@@ -10,10 +10,11 @@ type gitQueue struct {
 	checker
 	batch   int
 	checked []span
+	checks  map[string]int // by the first change of each
 }
 
 func (q *gitQueue) start() error {
-	if _, err := shell(q.clone, nil, "git update-ref refs/remotes/origin/main HEAD"); err != nil {
+	if _, err := shell(q.clone, nil, "git update-ref refs/remotes/origin/main HEAD; echo __pycache__/ >>.git/info/exclude"); err != nil {
 		return err
 	}
 	return q.run(q.setup)
@@ -43,17 +44,18 @@ func (q *gitQueue) landOrHalve(batch []change, start time.Time, outcomes map[str
 		}
 	}
 	failure := q.run(q.check)
+	q.checks[batch[0].id]++
 	if half := len(batch) / 2; failure != nil && half > 0 {
 		if err := q.landOrHalve(batch[:half], start, outcomes); err != nil {
 			return err
 		}
 		return q.landOrHalve(batch[half:], start, outcomes)
 	} else if failure != nil {
-		outcomes[batch[0].id] = outcome{failedCheck: true, detail: failure.Error(), waited: time.Since(start)}
+		outcomes[batch[0].id] = outcome{failedCheck: true, detail: failure.Error(), waited: time.Since(start), checks: q.checks[batch[0].id]}
 		return nil //nolint:nilerr // a failed check is an outcome
 	}
 	for _, c := range batch {
-		outcomes[c.id] = outcome{landed: true, waited: time.Since(start)}
+		outcomes[c.id] = outcome{landed: true, waited: time.Since(start), checks: q.checks[c.id]}
 	}
 	q.checked = append(q.checked, span{trunk, head})
 	_, err = shell(q.clone, nil, "git update-ref refs/remotes/origin/main HEAD")

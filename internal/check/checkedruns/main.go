@@ -1,9 +1,12 @@
 // Checkedruns measures how fast changes to a real repository land under a required check, in Branchyard or in a merge
 // queue of plain git. It exits 1 unless every good change lands, no bad one does, and a cold check passes on each
-// version that was checked. See docs/benchmarks.md.
+// version that was checked.
+//
+// The changes arrive at once, and a few packages get most of them. It counts the CPU of all its cores, so run it on
+// idle ones. A check in Python must run the tests beside the sources, and one in TypeScript must run tsc.
 //
 //	go run ./internal/check/checkedruns -repository ../tools -check 'go test ./...' -system git
-//	go run ./internal/check/checkedruns -repository ../tools -check 'go test ./...' -program ./branchyard -workers 4
+//	go run ./internal/check/checkedruns -repository ../tools -check 'go test ./...' -program ./branchyard -workers 4 -batch 64
 package main
 
 import (
@@ -21,8 +24,9 @@ type trial struct {
 	check, setup                string
 	system, program             string
 	changes, workers, batch     int
-	cold                        int
+	cold, lone                  int
 	bad, pairs                  float64
+	quiet, search               bool
 	seed                        uint64
 }
 
@@ -36,11 +40,14 @@ func main() {
 	flag.StringVar(&t.system, "system", "branchyard", "branchyard, or git for a merge queue with a warm cache")
 	flag.StringVar(&t.program, "program", "branchyard", "the binary, which starts a temporary cluster")
 	flag.IntVar(&t.changes, "changes", 100, "how many arrive at once")
+	flag.IntVar(&t.lone, "lone", 3, "how many good changes, and how many bad ones, arrive alone before those")
 	flag.IntVar(&t.workers, "workers", 2, "of the cluster")
-	flag.IntVar(&t.batch, "batch", 1, "how many changes git's queue checks together. It halves a batch that fails")
+	flag.IntVar(&t.batch, "batch", 1, "how many changes may share a check. A batch that fails is halved")
 	flag.IntVar(&t.cold, "cold", -1, "check only this many versions again from cold, evenly spread. A result counts only with all, the default")
 	flag.Float64Var(&t.bad, "bad", 0.02, "the part of the changes that fail alone")
 	flag.Float64Var(&t.pairs, "pairs", 0.04, "the part of the changes that fail only beside one other")
+	flag.BoolVar(&t.quiet, "quiet", false, "in Go, bad changes and pairs fail with no word of their files, as if they had broken an older test")
+	flag.BoolVar(&t.search, "search", false, "each agent first searches the whole project for its new name")
 	flag.Uint64Var(&t.seed, "seed", 1, "draws the changes")
 	flag.Parse()
 	log.SetFlags(0)
@@ -56,8 +63,8 @@ func main() {
 }
 
 func (t trial) run() (*report, error) {
-	if t.repository == "" || t.check == "" || t.changes < 1 || t.batch < 1 {
-		return nil, errors.New("give -repository and -check, and at least 1 for -changes and -batch")
+	if t.repository == "" || t.check == "" || min(t.changes, t.lone, t.batch) < 1 {
+		return nil, errors.New("give -repository and -check, and at least 1 for -changes, -lone and -batch")
 	}
 	scratch, err := os.MkdirTemp("", "checkedruns-")
 	if err != nil {
@@ -73,13 +80,13 @@ func (t trial) run() (*report, error) {
 		return nil, err
 	}
 	var target system
-	switch {
-	case t.system == "git":
-		target = &gitQueue{checker: checker{t.setup, t.check, clone, scratch + "/cache"}, batch: t.batch}
-	case t.system == "branchyard" && t.batch == 1:
+	switch t.system {
+	case "git":
+		target = &gitQueue{checker: checker{t.setup, t.check, clone, scratch + "/cache"}, batch: t.batch, checks: map[string]int{}}
+	case "branchyard":
 		target = &cluster{trial: t, clone: clone, dir: scratch}
 	default:
-		return nil, errors.New("-system is branchyard or git, and only git takes -batch")
+		return nil, errors.New("-system is branchyard or git")
 	}
 	defer target.stop()
 	if err := target.start(); err != nil {

@@ -26,19 +26,24 @@ type outcome struct {
 	detail              string
 	waited              time.Duration
 	aborts              int
+	checksCPU           time.Duration // in their sandboxes, if the system says
+	checks              int           // that were begun for it. A shared one counts for the first of its changes
 }
 
 // A span is a commit that was checked, and the trunk that it was checked on top of.
 type span struct{ trunk, head string }
 
 type report struct {
-	Offered         int     `json:"offered"`
-	Landed          int     `json:"landed"`
-	ConflictAborts  int     `json:"conflict_aborts"`
-	LandedPerMinute float64 `json:"landed_per_minute"`
-	WaitP50         float64 `json:"wait_p50_s"`
-	WaitP99         float64 `json:"wait_p99_s"`
-	CPUPerLanding   float64 `json:"cpu_per_landing_s"`
+	Offered          int     `json:"offered"`
+	Landed           int     `json:"landed"`
+	ConflictAborts   int     `json:"conflict_aborts"`
+	LandedPerMinute  float64 `json:"landed_per_minute"`
+	WaitP50          float64 `json:"wait_p50_s"`
+	WaitP99          float64 `json:"wait_p99_s"`
+	CPUPerLanding    float64 `json:"cpu_per_landing_s"`
+	ChecksPerLanding float64 `json:"checks_per_landing"`
+	// ChecksCPU is the part of CPUPerLanding that receipts give to checks and set-up. No stranger's work is in it.
+	ChecksCPU float64 `json:"checks_cpu_per_landing_s,omitempty"`
 	// These are medians of changes that arrive alone.
 	LoneLanding float64 `json:"lone_landing_s"`
 	LoneRefusal float64 `json:"lone_refusal_s"`
@@ -78,11 +83,15 @@ func (t trial) measure(target system, work workload, scratch string) (*report, e
 
 func (r *report) count(burst phase) {
 	outcomes := slices.Collect(maps.Values(burst.outcomes))
+	checks := 0
 	for _, o := range outcomes {
+		checks, r.ChecksCPU = checks+o.checks, r.ChecksCPU+o.checksCPU.Seconds()
 		if r.ConflictAborts += o.aborts; o.landed {
 			r.Landed++
 		}
 	}
+	r.ChecksPerLanding = float64(checks) / float64(max(r.Landed, 1))
+	r.ChecksCPU /= float64(max(r.Landed, 1))
 	waited := func(o outcome) float64 { return o.waited.Seconds() }
 	r.WaitP50, r.WaitP99 = quantile(outcomes, 0.5, waited), quantile(outcomes, 0.99, waited)
 	r.LandedPerMinute, r.CPUPerLanding = float64(r.Landed)/burst.wall*60, burst.cpu/float64(max(r.Landed, 1))

@@ -34,7 +34,7 @@ func (c checker) run(script string) error {
 	if err := os.MkdirAll(c.cache, 0o755); err != nil {
 		return err
 	}
-	env := []string{"XDG_CACHE_HOME=" + c.cache, "GOCACHE=" + c.cache + "/go-build", "GOFLAGS=", "PYTHONDONTWRITEBYTECODE=1"}
+	env := []string{"XDG_CACHE_HOME=" + c.cache, "GOCACHE=" + c.cache + "/go-build", "GOFLAGS=", "PYTHONDONTWRITEBYTECODE="}
 	_, err := shell(c.clone, env, `sh -c "$1"`, script)
 	return err
 }

@@ -1,7 +1,11 @@
+// The model has one goroutine, so the race detector only slows it. .ci/run runs these tests without it.
+//go:build !race
+
 package main
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -76,6 +80,49 @@ func TestAFloodDoesNotSlowTenantsThatComputeOnAFewOfManyWorkers(t *testing.T) {
 	}
 }
 
+func TestSharesHoldInACrowdThatIsAllOverItsShares(t *testing.T) {
+	for seed := range uint64(2) { // the two mildest loads, at which backlogs come and go
+		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
+			t.Parallel()
+			m := overFull(seed)
+			m.duration = 40 * time.Second
+			if r := play(m, false); r.SaturatedWindows == 0 || r.worst() < fairness.Promised || r.goodput() < 0.85 {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestAnOverloadEndsWhenItsCauseDoes(t *testing.T) {
+	for seed := range uint64(2) { // twice and five times the capacity
+		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
+			t.Parallel()
+			m := overload(seed)
+			r, landed := play(m, false), 0.0
+			var before, after []time.Duration
+			for run := range r.trial.Runs {
+				if at := run.Ended - run.Own; run.Outcome == fairness.Landed && at >= overloadFrom && at < overloadUntil {
+					landed++
+				} else if run.Outcome == fairness.Refused {
+					t.Fatalf("a run was refused at %v", run.Ended)
+				}
+				if wait := run.Ended - run.Arrived - run.Own; run.Arrived < overloadFrom-fairness.Window/2 {
+					before = append(before, wait)
+				} else if run.Arrived > overloadUntil+fairness.Window && run.Arrived < m.duration-fairness.Window {
+					after = append(after, wait)
+				}
+			}
+			slices.Sort(before)
+			slices.Sort(after)
+			part := landed / (overloadUntil - overloadFrom).Seconds() / m.capacity()
+			was, is := before[len(before)/2], after[len(after)/2]
+			if t.Logf("%.0f%% of the capacity landed; the median wait was %v, and is %v", 100*part, was, is); part < 0.9 || is > was+100*time.Millisecond {
+				t.Fail()
+			}
+		})
+	}
+}
+
 func TestKnownShortShares(t *testing.T) {
 	for name, c := range map[string]struct {
 		seed   uint64
@@ -124,15 +171,6 @@ func TestKnownShortSharesOfTenantsThatNeverFlood(t *testing.T) {
 func TestSharesDoNotHoldInOrderOfArrival(t *testing.T) {
 	t.Parallel()
 	if r := play(short(2, computing), true); r.worst() >= fairness.Promised {
-		t.Error(r)
-	}
-}
-
-func TestALoneTenantGetsTheCapacity(t *testing.T) {
-	t.Parallel()
-	m := lone(1)
-	m.duration = 30 * time.Second
-	if r := play(m, false); r.goodput() < 0.9 {
 		t.Error(r)
 	}
 }

@@ -49,6 +49,7 @@ type world struct {
 	storesFree, storesSlow time.Duration // until
 	machines               []*worker
 	gateways               [gateways]gateway
+	queues                 []durableQueue // by tenant
 
 	runs     []*run
 	authors  map[uint64]int          // tenants, by version
@@ -156,11 +157,16 @@ func (w *world) arrive(r *run) {
 		w.after(w.noLeader-w.now+between(w.random, 0, 200*time.Millisecond), func() { w.arrive(r) })
 		return
 	}
-	throttle := &g.throttles[r.Tenant]
+	w.place(r, &g.throttles[r.Tenant])
+}
+
+// place offers a run to a worker, unless the throttle turns it away.
+func (w *world) place(r *run, throttle *admission.Throttle) {
 	if throttle.Enter(w.time()) != nil {
-		r.end(fairness.Refused)
+		w.turnAway(r)
 		return
 	}
+	g := &w.gateways[r.gateway]
 	g.cursors[r.Tenant]++
 	i := admission.Spread(w.time(), r.tenant, g.cursors[r.Tenant], len(g.targets), func(i int) *admission.Target {
 		if w.machines[i].dead {
@@ -187,6 +193,9 @@ func (w *world) dice(subject ...any) *rand.Rand {
 
 // stream offers runs at random times, until a time.
 func (w *world) stream(tenant int, kind kind, rate float64, from, until time.Duration) {
+	if rate == 0 {
+		return
+	}
 	next, random := from, w.dice(tenant, kind, from)
 	var offer func()
 	draw := func() { next += time.Duration(random.ExpFloat64() / rate * float64(time.Second)) }
@@ -264,7 +273,11 @@ func play(m *mix, fifo bool) *report {
 		}
 	}
 	w.advance()
+	w.queues = slices.Repeat([]durableQueue{{world: w}}, len(m.tenants))
 	for i, t := range m.tenants {
+		if m.spills {
+			w.queues[i].tick()
+		}
 		w.stream(i, t.usual, t.rate, w.now, m.duration)
 		for k, f := range t.floods {
 			until := m.duration

@@ -51,7 +51,7 @@ func (n *workerNode) execute(request *pb.Execute, reply func(*pb.Executed, error
 			} else if n.sim.Elapsed() > offered {
 				n.sim.Events[Queued]++
 			}
-			n.Spawn(func() { reply(n.carry(request, ticket)) })
+			n.Spawn(func() { reply(n.carry(request, ticket, n.sim.Elapsed()-offered)) })
 		},
 	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -10,6 +11,7 @@ import (
 // answered amendment for a durable write.
 type answerAudit struct {
 	head     uint64                   // the newest that any answer has named
+	heads    map[uint64]bool          // that any answer has named
 	amended  map[uint64][]*pb.Request // by how much was committed when each was answered
 	accepted map[uint64]*pb.Accepted  // by serial, as far as the log has been replayed
 }
@@ -22,6 +24,7 @@ func (n *sequencerNode) auditAnswer(request *pb.Request) func(*pb.Response) {
 		if response.Status == pb.Response_NOT_LEADER {
 			return
 		}
+		a.heads[response.Head], a.heads[response.GetAhead().GetVersion()] = true, true
 		if a.head = max(a.head, response.Head); response.Head < acknowledged {
 			n.sim.failf("%s answered as of version %d, though %d was acknowledged before the call", n.Name, response.Head, acknowledged)
 		}
@@ -38,6 +41,24 @@ func (a *answerAudit) take(record *pb.Record) {
 			a.accepted[accepted.Serial] = accepted
 		}
 	}
+}
+
+// judgeBatches wants runs that shared a check to land in one entry, with no other between them and no answer from within.
+func (a *answerAudit) judgeBatches(entry *pb.Batch) error {
+	var open *api.Receipt
+	for _, record := range entry.Records {
+		receipt := record.GetEnd().GetReceipt()
+		if open != nil && (receipt.GetCheckedBy() != open.CheckedBy || receipt.Tenant != open.Tenant || a.heads[open.Version]) {
+			break
+		}
+		if open = nil; receipt.GetCheckedVersion() > receipt.GetVersion() {
+			open = receipt
+		}
+	}
+	if open != nil {
+		return fmt.Errorf("version %d was the head, though it is only part of a batch", open.Version)
+	}
+	return nil
 }
 
 // judge follows the replay of an entry.

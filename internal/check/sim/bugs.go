@@ -69,6 +69,8 @@ const (
 	IgnoreSearches Bug = "ignoring searches"
 	// IgnoreCheckReads leaves the files that a check reads out of validation.
 	IgnoreCheckReads Bug = "ignoring a check's reads"
+	// UncheckedPassenger has a batch's check lack the last run's changes.
+	UncheckedPassenger Bug = "a run that lands in a batch without being checked"
 	// MoveWithoutWork leaves the work that an open branch has set aside on the worker that it leaves.
 	MoveWithoutWork Bug = "a move leaves out the work that was set aside"
 )
@@ -216,6 +218,9 @@ func (b Bug) tamper(node string, request *pb.Request, a *auditor, sequence func(
 		}
 	}
 	response, err := sequence(request)
+	if passengers := response.GetAhead().GetPassengers(); b == UncheckedPassenger && len(passengers) > 0 {
+		passengers[len(passengers)-1].Mutations = nil
+	}
 	if heir := a.attempts[request.Attempt.GetRun()]; b == UnfencedRestart && heir.GetSerial() > request.Attempt.GetSerial() {
 		request = request.CloneVT()
 		request.Attempt = heir

@@ -114,7 +114,7 @@ func (s *simulation) land(spec *api.RunSpec) *api.RunResult {
 		if uncertain = uncertain || err != nil; err != nil {
 			continue
 		}
-		if result.Receipt != nil || !uncertain && s.Chance(0.3) {
+		if result.Receipt = s.unabridged(result.Receipt); result.Receipt != nil || !uncertain && s.Chance(0.3) {
 			return result
 		}
 		s.Sleep(s.Between(0, time.Second))

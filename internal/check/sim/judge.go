@@ -28,6 +28,7 @@ type auditor struct {
 	attempts    map[string]*pb.Attempt  // the latest that a worker was told to start, by run
 	shards      []*pb.Shard
 	shardsIndex uint64
+	horizon     horizonWatch
 }
 
 type registration struct{ index, incarnation uint64 }
@@ -36,6 +37,7 @@ func newAuditor() auditor {
 	return auditor{
 		hashes: map[uint64]uint64{}, receipts: map[string]*api.Receipt{}, births: map[uint64]int{}, registered: map[string]registration{},
 		staged: map[[2]uint64][]byte{}, outputs: map[string][]byte{}, attempts: map[string]*pb.Attempt{},
+		horizon: horizonWatch{endedAt: map[string]uint64{}, madeAt: map[uint64]int64{}},
 	}
 }
 
@@ -112,6 +114,7 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 	}
 	a.hashes[index], a.index, a.head = hash, max(a.index, index), max(a.head, batch.Head)
 	s.Note("entry %d is committed at %s: %016x", index, n.Name, hash)
+	s.watchHorizon(n, batch)
 	for _, record := range batch.Records {
 		s.operator.noteEffect(index, record)
 		s.auditShards(index, record.GetReconfigured().GetShards())

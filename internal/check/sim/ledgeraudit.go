@@ -24,7 +24,7 @@ type ledgerAudit struct {
 }
 
 func newLedgerAudit() ledgerAudit {
-	answers := answerAudit{amended: map[uint64][]*pb.Request{}, accepted: map[uint64]*pb.Accepted{}}
+	answers := answerAudit{heads: map[uint64]bool{}, amended: map[uint64][]*pb.Request{}, accepted: map[uint64]*pb.Accepted{}}
 	return ledgerAudit{map[uint64][]byte{}, map[uint64][]uint64{}, map[uint64]uint64{}, answers}
 }
 
@@ -74,7 +74,7 @@ func (a *ledgerAudit) judge(shards int, last uint64, retention *retentionAudit) 
 				}
 			}
 			state.Apply(index, batch)
-			if err := retention.judge(batch, state.Config().KeepVersions); err != nil {
+			if err := errors.Join(a.answers.judgeBatches(batch), retention.judge(batch, state.Config().KeepVersions)); err != nil {
 				return err
 			}
 		}

@@ -60,7 +60,11 @@ func (s *simulation) configure(subject, effect string, change func() *pb.Configu
 }
 
 func (s *simulation) retain(versions uint64) {
-	s.configure("history", fmt.Sprint("retain ", versions), func() *pb.Configure { return &pb.Configure{KeepVersions: &versions} })
+	var seconds uint64
+	if s.ByAge {
+		seconds = uint64(retainedAge / time.Second)
+	}
+	s.configure("history", fmt.Sprint("retain ", versions), func() *pb.Configure { return &pb.Configure{KeepVersions: &versions, KeepSeconds: seconds} })
 }
 
 func (s *simulation) drain(name string) {

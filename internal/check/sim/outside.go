@@ -74,7 +74,9 @@ func (p toolProcess) answer(conflict *api.BranchConflict) {
 	case p.recovery == closeFromOutside && p.worked:
 		p.todo = []action{func(toolProcess) error { return lifecycle.ErrClosed }}
 	case conflict.Restarted:
-		p.todo = append(p.actions(), toolProcess.commit)
+		p.todo = append(p.actions(), toolProcess.addFlaw, toolProcess.commit)
+	case conflict.FailedCheck != nil:
+		p.todo = []action{toolProcess.mendCheck, toolProcess.commit}
 	default: // a refresh pays for the stale names that the tool would not come upon again
 		p.todo = []action{
 			func(p toolProcess) error { p.Open.Heard(conflict); p.think(); return nil },
@@ -108,7 +110,7 @@ func (p toolProcess) commit() error {
 	if p.recovery == closeFromOutside && p.sim.Chance(0.2) {
 		return lifecycle.ErrClosed
 	}
-	if conflict := p.Open.Commit(""); conflict != nil {
+	if conflict := p.Open.Commit("", p.mends()); conflict != nil {
 		p.answer(conflict)
 	}
 	return nil

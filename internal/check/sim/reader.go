@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"iter"
 	"slices"
 	"strings"
 
@@ -94,6 +96,11 @@ func (r reader) List(ctx context.Context, dir string, content bool) ([]*pb.Entry
 	return r.list(ctx, storeapi.ShardOf(pb.Space_CONTEXT, dir, r.shards()), pb.Space_PATHS, dir, content)
 }
 
+// EntriesEver is asked only for a build tool's sake, and the workload runs none.
+func (r reader) EntriesEver(context.Context, string) iter.Seq2[*pb.Entry, error] {
+	return func(yield func(*pb.Entry, error) bool) { yield(nil, errors.ErrUnsupported) }
+}
+
 // ReadRange relies on the workload's files being smaller than a page.
 func (r reader) ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error) {
 	start := min(uint64(offset), file.Size)
@@ -133,7 +140,11 @@ func (r reader) Messages(ctx context.Context, mailbox string, skip, limit int) (
 
 // receipt returns how a run ended, as of a log index or later.
 func (r reader) receipt(ctx context.Context, run string, index uint64) (*pb.ReceiptReply, error) {
-	return ask(ctx, r, storeapi.ShardOf(pb.Space_CONTEXT, run, r.shards()), (*replica.Replica).Receipt, &pb.ReceiptRequest{Run: run, Index: index})
+	reply, err := ask(ctx, r, storeapi.ShardOf(pb.Space_CONTEXT, run, r.shards()), (*replica.Replica).Receipt, &pb.ReceiptRequest{Run: run, Index: index})
+	if end := reply.GetEnd(); end != nil {
+		end.Receipt = r.link.sim.unabridged(end.Receipt)
+	}
+	return reply, err
 }
 
 // runBody relies on the body being smaller than a page.

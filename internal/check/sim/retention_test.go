@@ -16,3 +16,16 @@ func TestNothingInUseIsCollected(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAgeKeepsItsVersionsAndFreesTheRest(t *testing.T) {
+	abridged := 0
+	for i := range max(2, *seeds/30) {
+		result, err := Run(Options{Seed: (*firstSeed+i)*storyCycle + storyCycle - 4, RetainOne: true, ByAge: true})
+		if abridged += result.Events[Abridged]; err != nil {
+			t.Error(i, err)
+		}
+	}
+	if abridged == 0 {
+		t.Error("no receipt was abridged")
+	}
+}

@@ -132,10 +132,12 @@ func (n *sequencerNode) Transfer(address string, envelope consensus.Envelope, do
 func (n *sequencerNode) Beside(work func()) (wait func()) { return work }
 
 // Reply implements sequencer.Host.
-func (n *sequencerNode) Reply(replies []ledger.Reply) {
-	for _, reply := range replies {
-		n.sim.ledgerAudit.noteReply(n, reply.Response)
-		reply.To(reply.Response)
+func (n *sequencerNode) Reply(landed []*ledger.Decided) {
+	for _, decided := range landed {
+		for _, reply := range decided.Replies {
+			n.sim.ledgerAudit.noteReply(n, reply.Response)
+		}
+		decided.Deliver()
 	}
 }
 

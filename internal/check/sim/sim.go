@@ -1,9 +1,3 @@
-// Package sim runs a whole cluster in one thread, on a make-believe network, disks and clocks, and breaks it.
-//
-// The sequencer, log, ledger, store replica, store client, gateway's dispatch and queue, admission, run lifecycle, branch and
-// scripted agent are the real code. This package
-// supplies what their processes would: timers, calls and retries. One seed decides the cluster's shape, the work and
-// the faults. After the faults everything is healed; every run must then end, and package checker judges the history.
 package sim
 
 import (
@@ -30,6 +24,8 @@ type Options struct {
 	Bug Bug
 	// RetainOne keeps a single version, and adds work that needs older ones.
 	RetainOne bool
+	// ByAge goes with RetainOne, and keeps the versions of two seconds too.
+	ByAge bool
 	// Story, if not nil, is told what happens.
 	Story io.Writer
 }
@@ -59,6 +55,8 @@ const (
 	BodyFetched   Event = "body fetched from a peer"
 	BodyRepaired  Event = "damaged body repaired"
 	ShardRebuilt  Event = "shard rebuilt from a peer"
+	CurrentCopied Event = "shard had only its current state"
+	HistoryCopied Event = "such a shard got its history"
 	ShardMoved    Event = "shard moved"
 	StoreSetAside Event = "damaged store set aside"
 	LateCopy      Event = "call delivered late"
@@ -103,18 +101,27 @@ const (
 	MissedAhead    Event = "such a check's result did not hold"
 	KilledInLine   Event = "run was killed while it waited for that turn"
 	CheckedTooSoon Event = "check turned out to meet an earlier one"
+
+	LandedInBatch   Event = "run landed on another's check"
+	Probed          Event = "part of a failed batch was checked"
+	NamedByCheck    Event = "failed batch named some runs"
+	BatchTurnedBack Event = "batch passed, and could no longer land"
+
+	CheckHandedBack Event = "failed check went back to its run"
+	MendedAndLanded Event = "such a run landed"
 )
 
 // Events returns all that a simulation can count.
 func Events() []Event {
 	events := []Event{
 		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, RestartBegan, Restarted, WideCommitted,
-		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
+		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, CurrentCopied, HistoryCopied, ShardMoved, StoreSetAside,
 		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank, ZoneLost, NodeExcluded,
 		Queued, Shed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
 		SnapshotLanded, SnapshotWasStale, FamilyHadLanded, BranchMoved, MovedOnSignal, Preempted, Interrupted,
 		QueuedRunLanded, QueuedRunWasLive, QueuedRunCancelled, QueuedRunRetried, PredecessorFailed, SchedulerReplaced,
 		QueueBackedUp, ToolLanded, ToolMoved, ToolClosed, Checked, GotItsTurn, CheckedAhead, MissedAhead, KilledInLine, CheckedTooSoon,
+		LandedInBatch, Probed, NamedByCheck, BatchTurnedBack, CheckHandedBack, MendedAndLanded,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)
@@ -162,6 +169,8 @@ func (s shape) policy() *reservation.Policy {
 type simulation struct {
 	// gitless says that checks ask for no history, and so can be made ahead.
 	gitless bool
+	// checkBatch is how many runs of the checked tenant may share a check at first.
+	checkBatch uint32
 	*world.World
 	Options
 	Events map[Event]int

@@ -120,6 +120,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		UntoldChanges:         {anyStory, "what it saw is not the state|did not land what it does alone"},
 		IgnoreSearches:        {toolsRace, "did not land what it does alone"},
 		MoveWithoutWork:       {toolsRace, "was closed, and did not keep"},
+		UncheckedPassenger:    {trainRuns, "did not pass on what landed"},
 		IgnoreCheckReads:      {toolsRace, "did not pass on what landed"},
 	} {
 		t.Run(string(bug), func(t *testing.T) {

@@ -38,6 +38,7 @@ type storeNode struct {
 	hangsUntil  time.Duration
 	copying     map[uint32]bool
 	copied      time.Duration // when a peer last asked for rows
+	filled      uint64        // pages of older history
 }
 
 func (s *simulation) addStore() *storeNode {
@@ -50,6 +51,7 @@ func (s *simulation) addStore() *storeNode {
 
 func (n *storeNode) boot() error {
 	fs, options := n.Disk.FS(), replica.Options{Shards: n.sim.shape.shards, MemoryBytes: 512 << 20, SegmentBytes: 64 << 10, CopyBytes: n.sim.shape.copyBytes, Incarnation: n.sim.Uint64() | 1}
+	options.LongHistory = n.sim.longHistory()
 	r, err := replica.Open(fs, storeDir, options)
 	if errors.Is(err, replica.ErrDamagedRows) {
 		n.sim.Events[StoreSetAside]++
@@ -65,8 +67,9 @@ func (n *storeNode) boot() error {
 	n.noteHarm()
 	n.AtDeath = func() { _ = r.Close() } // its disk may be failing
 	n.link = n.sim.startLink(n.Machine, identity.Store, func(beat *pb.Heartbeat) {
-		beat.Ready, beat.ShardsEpoch, beat.Shards, beat.Node.Incarnation = true, n.placedBy, r.Progress(), n.vouch()
+		beat.Ready, beat.ShardsEpoch, beat.Shards, beat.Node.Incarnation = true, n.placedBy, n.withSteps(r.Progress()), n.vouch()
 		n.sim.shape.layout.locate(slices.Index(n.sim.stores, n), beat.Node)
+		n.followRetention()
 	})
 	n.Spawn(n.assign)
 	n.Every(2*time.Second, func() {
@@ -78,6 +81,9 @@ func (n *storeNode) boot() error {
 	n.Spawn(func() { n.follow(false) })
 	n.Spawn(n.repair)
 	n.Spawn(n.tidy)
+	if options.LongHistory > 0 {
+		n.Spawn(n.backfill)
+	}
 	return nil
 }
 
@@ -262,10 +268,7 @@ func (n *storeNode) rebuild(shard uint32) {
 func (n *storeNode) copyFrom(shard uint32, peer *storeNode) error {
 	rebuild := n.replica.NewRebuild(shard)
 	for done := false; !done; {
-		page, err := call(n.link, peer.Machine, rebuild.Request(), serve(peer, func(r *replica.Replica, request *pb.CopyRequest) (*pb.CopyReply, error) {
-			peer.copied = n.sim.Elapsed()
-			return r.Copy(request)
-		}))
+		page, err := n.copyPage(peer, rebuild.Request())
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -41,9 +42,21 @@ func (p toolProcess) check() error {
 		dirty, err = history.Changed(agent.Uncommitted)
 	}
 	if len(dirty) > 0 || p.broken || strings.Contains(tree, poison) {
-		return errors.New(fmt.Sprint("it does not pass, and has changed ", dirty))
+		p.nameFiles(tree)
+		return errors.Join(writeFile(p.fs, sourceDir+"/left-by-a-failed-check", ""), errors.New(fmt.Sprint("it does not pass, and has changed ", dirty)))
 	}
 	return err
+}
+
+var toolsFile = regexp.MustCompile(mergedDir + `/[\w-]+`)
+
+// nameFiles has a failed check name most of the bad files, and a few good ones.
+func (p toolProcess) nameFiles(tree string) {
+	for _, name := range toolsFile.FindAllString(tree, -1) {
+		if strings.HasSuffix(name, poison) == p.sim.Chance(0.8) {
+			fmt.Fprintf(p.Stderr, "%s:1: bad\n", name)
+		}
+	}
 }
 
 // changedByRun is `git diff --name-only HEAD~1` in a check.

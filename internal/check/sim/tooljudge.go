@@ -29,9 +29,10 @@ func (s *simulation) landTool(t *tool) bool {
 	}
 	record.Witnessed = true
 	s.record(record, result.Receipt)
+	s.judgeMending(t, result.Receipt)
 	switch {
 	case record.Outcome == api.Committed && !s.RetainOne: // or the version before is gone
-		s.judgeTool(t, record)
+		s.judgeTool(t, record, result.Receipt)
 	case t.broken && record.Reason == api.ReasonCheckFailed:
 	case t.recovery == closeFromOutside && record.Reason == api.ReasonClosed:
 		s.judgeClosed(t, result.Receipt)
@@ -45,12 +46,18 @@ func (s *simulation) landTool(t *tool) bool {
 
 // judgeTool runs a tool again, alone, on the version before its commit. It must leave the same files, its report among
 // them, whatever was repaired, refreshed, merged or cached on the way.
-func (s *simulation) judgeTool(t *tool, record *checker.Record) {
+func (s *simulation) judgeTool(t *tool, record *checker.Record, receipt *api.Receipt) {
 	alone, landed := s.branchAt(record.Tenant, record.Version-1), s.branchAt(record.Tenant, record.Version)
 	defer alone.Branch.Close()
 	defer landed.Branch.Close()
 	editsChecked := slices.ContainsFunc(t.edits, func(edit toolEdit) bool { return edit.path == checkedFile })
-	if editsChecked || t.recovery == applyLater || record.Tenant == checkedTenant {
+	switch {
+	case receipt.CheckedBy == t.id:
+		checked := s.branchAt(record.Tenant, receipt.CheckedVersion)
+		defer checked.Branch.Close()
+		s.judgeCheck(t, record, alone, checked)
+	case receipt.CheckedBy != "" && !t.broken: // that run's check is judged, and the log's audit finds the batch whole
+	case editsChecked || t.recovery == applyLater || record.Tenant == checkedTenant:
 		s.judgeCheck(t, record, alone, landed)
 	}
 	if t.recovery == applyLater { // its reads are not validated

@@ -83,7 +83,7 @@ func (s *simulation) cutOffAShard() {
 }
 
 func (s *simulation) setUpTools() {
-	for _, tenant := range []*api.Tenant{{Name: toolTenant}, {Name: checkedTenant, RequiredCheck: []string{checkCommand}}} {
+	for _, tenant := range []*api.Tenant{{Name: toolTenant}, s.newCheckedTenant()} {
 		tenant.Weight, tenant.AllowApply = 1, true
 		s.configure(tenant.Name, "pause "+tenant.Name+" false", func() *pb.Configure {
 			return &pb.Configure{SetTenant: tenant, PreviousTenant: s.link.tenant(tenant.Name)}
@@ -128,7 +128,7 @@ func (s *simulation) toolSpec(t *tool) *api.RunSpec {
 	case applyLater:
 		spec.AutoApply = &api.Apply{Check: []string{checkCommand}}
 	case repairByCommand:
-		spec.RepairCommand = []string{repairCommand}
+		spec.RepairCommand, spec.Mend = []string{repairCommand}, t.mends()
 	case repairFromOutside, closeFromOutside:
 		spec.Open, spec.RepairCommand = true, spec.Command
 	}
@@ -202,11 +202,16 @@ func (p toolProcess) run() error {
 		return p.check()
 	case p.Open != nil:
 		return p.drive()
+	case name == repairCommand && p.isMendingByCommand():
+		return p.mendCheck()
 	case name == repairCommand:
 		stale, _ := p.Socket.Stale() // it cannot fail
 		return p.mend(p.fs, stale)
 	}
 	err := p.work(p.fs, p.think)
+	if err == nil {
+		err = p.addFlaw()
+	}
 	for more := true; more && err == nil; {
 		more, err = p.submit()
 	}
@@ -230,7 +235,9 @@ func (p toolProcess) submit() (again bool, err error) {
 		if _, err := p.hear(p.Socket.DeliverRefresh()); err != nil {
 			return false, err
 		}
-		p.think()
+		if p.think(); p.mends() {
+			return p.submitOrMend()
+		}
 		return p.hear(p.Socket.DeliverSubmitOrRefresh())
 	}
 	return again, err

@@ -48,7 +48,7 @@ func (n *workerNode) boot() error {
 	return nil
 }
 
-func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.Executed, error) {
+func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket, waited time.Duration) (*pb.Executed, error) {
 	defer ticket.Done()
 	carrying := n.carrying
 	carrying[request.Spec.Id]++
@@ -64,6 +64,7 @@ func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.E
 	if err != nil {
 		return nil, err
 	}
+	run.AddWait(waited)
 	result := run.Execute(n.sim.Uint64(), func() { n.sim.Note("%s is accepted on %s", request.Spec.Id, n.Name) })
 	meter.Settle(ticket, result)
 	return result, nil
@@ -80,6 +81,7 @@ func (n *workerNode) Call(ctx context.Context, request *pb.Request) (*pb.Respons
 	if request.GetReserve() != nil {
 		n.sim.Events[Reserved]++
 	}
+	n.sim.mayKillAPassenger(request.GetSubmit().GetShared().GetPassengers())
 	response, err := n.sim.Bug.tamper(n.Name, request, &n.sim.auditor, func(request *pb.Request) (*pb.Response, error) { return n.link.Call(ctx, request) })
 	n.sim.auditAttempt(request, response)
 	n.sim.noteHeld(request, response)

@@ -132,6 +132,16 @@ func (l *Log) AddFile(path string, content []byte) Entry {
 	})
 }
 
+// AddDeletion appends an entry that deletes one file.
+func (l *Log) AddDeletion(path string) Entry {
+	return l.add(func() {
+		l.serial++
+		next := l.next()
+		delete(next.Files, path)
+		l.commit(l.serial, next, &pb.Commit{Mutations: []*pb.Mutation{{Op: pb.Mutation_DELETE_FILE, Key: path}}})
+	})
+}
+
 // AddImagePart appends an entry that stores a part of an image under a context key, in place of any other.
 func (l *Log) AddImagePart(key string, data []byte) Entry {
 	return l.add(func() {

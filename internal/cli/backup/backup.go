@@ -27,6 +27,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cli/storedhistory"
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
 // A backup of a cluster that has been upgraded to 0.6 has the later format, so that 0.5 refuses it. That program would drop
@@ -55,6 +56,8 @@ type manifest struct {
 	HadSecrets []string `json:"had_secrets,omitempty"`
 	// KeepVersions is the setting of retain. Zero keeps all.
 	KeepVersions uint64 `json:"keep_versions,omitempty"`
+	// KeepAge takes its place under retain --age.
+	KeepAge *api.KeepAge `json:"keep_age,omitempty"`
 	// CommittedBytes has what each tenant's commits had counted against its quota.
 	CommittedBytes map[string]uint64 `json:"committed_bytes,omitempty"`
 
@@ -138,6 +141,11 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	continued, err := Continued(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	origins = append(continued, origins...)
 	for {
 		head, err := cluster.Head(ctx)
 		if err != nil {
@@ -164,17 +172,16 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 			tenants, err := cluster.Tenants(ctx)
 			var hadSecrets []string
 			for _, tenant := range tenants {
-				if len(tenant.Secrets) > 0 {
+				if secrets.Strip(tenant) {
 					hadSecrets = append(hadSecrets, tenant.Name)
 				}
-				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
 			used := committedBytes(status)
 			written := format
 			if caller.OldestRelease < upgrade.This {
 				written = firstFormat
 			}
-			return &manifest{written, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, used, policy, oldest}, err
+			return &manifest{written, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, status.KeepAge, used, policy, oldest}, err
 		}
 	}
 }

@@ -33,15 +33,24 @@ func (b *Backup) message() string {
 	return strings.Join(lines, "\n")
 }
 
-// restoreMessage returns the message of the restore that made the workspace, or another text if none did.
+// originsNote returns what restores have left under access.Origins, if anything, and the head.
+func originsNote(ctx context.Context, cluster *client.Client) (note string, head uint64, err error) {
+	if head, err = cluster.Head(ctx); err != nil || head == 0 {
+		return "", 0, err
+	}
+	value, err := cluster.Context(ctx, access.Origins, &head)
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
+		err = nil
+	}
+	return string(value), head, err
+}
+
+// restoreMessage returns the message of the restore of a backup that made the workspace, or another text if none did.
 // A restore that left no context key has only its commit, for as long as that is kept.
 func restoreMessage(ctx context.Context, cluster *client.Client) (string, error) {
-	head, err := cluster.Head(ctx)
-	if err != nil || head == 0 {
-		return "", err
-	}
-	if message, err := cluster.Context(ctx, access.Origins, &head); !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) {
-		return string(message), err
+	note, head, err := originsNote(ctx, cluster)
+	if first, _, _ := strings.Cut(note, "\n"); err != nil || head == 0 || first != "" {
+		return note, err
 	}
 	commits, err := cluster.Log(ctx, "", new(uint64(1)), 1)
 	if err != nil || len(commits) == 0 {
@@ -50,7 +59,7 @@ func restoreMessage(ctx context.Context, cluster *client.Client) (string, error)
 	return commits[0].Message, nil
 }
 
-// Origins returns a cluster's origins. There are none if it was not restored.
+// Origins returns a cluster's origins. There are none unless it was restored from a backup.
 func Origins(ctx context.Context, cluster *client.Client) (origins []Origin, err error) {
 	message, err := restoreMessage(ctx, cluster)
 	var restored Origin

@@ -158,12 +158,14 @@ func (b *Backup) restoreUse(ctx context.Context, cluster *client.Client) error {
 
 // restoreRetention comes last, so that nothing is freed before the queued runs that need it are there.
 func (b *Backup) restoreRetention(ctx context.Context, cluster *client.Client) error {
-	keep := b.manifest.KeepVersions
-	if keep == 0 {
+	request, setting := &api.ConfigureRequest{KeepVersions: &b.manifest.KeepVersions}, fmt.Sprint(b.manifest.KeepVersions)
+	if age := b.manifest.KeepAge; age != nil {
+		request, setting = &api.ConfigureRequest{KeepAge: age}, fmt.Sprintf("%d --age %ds", age.Versions, age.Seconds)
+	} else if b.manifest.KeepVersions == 0 {
 		return nil
 	}
-	if err := cluster.Configure(ctx, &api.ConfigureRequest{KeepVersions: &keep}); err != nil {
-		return fmt.Errorf("the data is restored, but run `branchyard retain %d`: %w", keep, err)
+	if err := cluster.Configure(ctx, request); err != nil {
+		return fmt.Errorf("the data is restored, but run `branchyard retain %s`: %w", setting, err)
 	}
 	return nil
 }
@@ -179,7 +181,7 @@ func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error
 		err := b.each(func(header *tar.Header, content io.Reader) error {
 			path, isFile := strings.CutPrefix(header.Name, filePrefix)
 			file := client.File{Path: path, Mode: syscall.S_IFLNK | uint32(header.Mode), Data: []byte(header.Linkname)}
-			if file.Built = header.PAXRecords[builtRecord] != ""; header.Typeflag != tar.TypeSymlink {
+			if markAsRecorded(&file, header.PAXRecords); header.Typeflag != tar.TypeSymlink {
 				file.Mode, file.Size = syscall.S_IFREG|uint32(header.Mode), header.Size
 				file.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
 			}

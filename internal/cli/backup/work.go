@@ -70,9 +70,13 @@ func (b *Backup) restoreSnapshots(ctx context.Context, cluster *client.Client) e
 func (b *Backup) pauseUntilSecrets(tenant *api.Tenant) {
 	if !tenant.Paused && slices.Contains(b.Queues, tenant.Name) && slices.Contains(b.manifest.HadSecrets, tenant.Name) {
 		tenant.Paused = true
-		b.Notes = append(b.Notes, fmt.Sprintf("tenant %s is paused, since its queued runs need its secrets: "+
-			"set those, and then run `branchyard tenant resume %[1]s`", tenant.Name))
+		b.Notes = append(b.Notes, PausedNote(tenant.Name))
 	}
+}
+
+// PausedNote tells the operator why a restore has paused a tenant.
+func PausedNote(tenant string) string {
+	return fmt.Sprintf("tenant %s is paused, since its queued runs need its secrets: set those, and then run `branchyard tenant resume %[1]s`", tenant)
 }
 
 func (b *Backup) restoreQueue(ctx context.Context, cluster *client.Client) error {

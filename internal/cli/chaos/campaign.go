@@ -201,7 +201,7 @@ func (l *queuedLoad) check(ctx context.Context, report *CampaignReport) (err err
 		ends.landed[counter.Key] = counter.Value
 	}
 	l.judge(ends, report)
-	verified, err := l.client.Verify(ctx)
+	verified, err := l.verifyAfter(ctx, report.Faults)
 	if err == nil && !verified.Ok {
 		report.add("%s: %s", kindVerify, verified.Problem)
 	}

@@ -192,7 +192,7 @@ func (t *trial) save(recording *bench.Recording) error {
 }
 
 func (t *trial) verify(ctx context.Context, report *Report) error {
-	verified, err := t.client.Verify(ctx)
+	verified, err := t.verifyAfter(ctx, report.Faults)
 	if err != nil {
 		return fmt.Errorf("verify: %w", err)
 	}

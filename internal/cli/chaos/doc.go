@@ -20,4 +20,15 @@
 //   - hung-disk: Its syncs do not return for 13 s, or a store's for 45 s. Not for gateways and workers.
 //   - damage, truncate: It restarts with a sector inverted in three files; with three files cut short. Not for gateways
 //     and workers.
+//
+// Without --overlap, each fault is healed and every replica catches up before the next. There are three kinds of
+// violation besides those of package checker:
+//
+//   - recovery: The majority did not commit during the fault, a node stopped by itself, or the cluster did not settle
+//     in 90 s.
+//   - lost_run: A run failed or started again though its worker was sound, or did not when only its worker failed.
+//   - verify: verify failed afterwards, or a damaged store did not scrub and mend itself within 90 s before that.
+//
+// A killed process keeps its unsynced writes in the kernel's cache, so this does not test power loss. Nor does it fill
+// or slow a disk, or move a clock. The simulation and the audit do.
 package chaos

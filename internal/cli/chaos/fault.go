@@ -26,7 +26,7 @@ const (
 	zone = "zone"
 )
 
-const oldDisk, hungDisk, outage, preempt = "old-disk", "hung-disk", "outage", "preempt"
+const oldDisk, hungDisk, damage, outage, preempt = "old-disk", "hung-disk", "damage", "outage", "preempt"
 
 // zones is how many the cluster has.
 const zones = identity.SafeZones
@@ -64,7 +64,7 @@ var actions = []action{
 	{"empty-disk", anyNode, false, inject.EmptyDisk},
 	{oldDisk, anyNode, false, inject.Action{Inject: restoreOldDisk}},
 	{hungDisk, withDisk, true, inject.Action{Inject: hangDisk}},
-	{"damage", withDisk, false, inject.Damage},
+	{damage, withDisk, false, inject.Damage},
 	{"truncate", withDisk, false, inject.Truncate},
 }
 

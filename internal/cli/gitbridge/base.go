@@ -21,6 +21,8 @@ type ancestry struct {
 	aside map[string]bool
 	// broughtBy has the commits since the bases that other imports have brought, with the revision of each.
 	broughtBy map[string]string
+	// reverted has the note that a mirror's newest import left, if a revert has since taken that away.
+	reverted notes
 }
 
 // findBases returns the merge bases of a revision and the workspace. The workspace counts as a merge of
@@ -74,23 +76,27 @@ func (i *importer) checkUnlisted(bases []string) error {
 
 func (i *importer) findHeads() (heads []string, err error) {
 	revisions := maps.Clone(i.whole)
-	if i.options.Prefix == "" {
-		newest, err := newVerifier(i.workspace, i.objects).newestExport(i.revision)
+	newest, err := newVerifier(i.workspace, i.objects).newestExport(i.revision)
+	if err != nil {
+		return nil, err
+	}
+	if newest != nil {
+		if heads, i.export = append(heads, newest.id), newest.id; !newest.inherited {
+			i.exportVersion = newest.version
+		}
+	}
+	// An export holds what was imported before it, even if it was written where those revisions could not become its parents.
+	if newest != nil && !newest.inherited && !newest.collected {
+		before, err := i.readAncestry(newest.version)
 		if err != nil {
 			return nil, err
 		}
-		if newest != nil {
-			if heads, i.export = append(heads, newest.id), newest.id; !newest.inherited {
-				i.exportVersion = newest.version
-			}
-		}
-		// An export holds what was imported before it, even if it was written where those revisions could not become its parents.
-		if newest != nil && !newest.inherited && !newest.collected {
-			before, err := i.readAncestry(newest.version)
-			if err != nil {
-				return nil, err
-			}
-			maps.DeleteFunc(revisions, func(revision string, _ bool) bool { return before.whole[revision] })
+		maps.DeleteFunc(revisions, func(revision string, _ bool) bool { return before.whole[revision] })
+	}
+	if i.options.mirrored {
+		taken, err := i.mirroredHeads()
+		if heads = append(heads, taken...); err != nil {
+			return nil, err
 		}
 	}
 	aside, err := i.setAsideOtherExports(revisions)
@@ -109,7 +115,7 @@ func (i *importer) findHeads() (heads []string, err error) {
 		ids = append(ids, i.notes[revision].Commits...)
 	}
 	standIns, err := i.repo.present(ids...)
-	return slices.Sorted(slices.Values(slices.Concat(heads, found, standIns, aside))), err
+	return i.notes.withoutMirroredBases(slices.Concat(heads, found, standIns, aside)), err
 }
 
 // setAsideOtherExports removes the revisions that were built on an export which this one lacks, and notes them in aside.
@@ -252,7 +258,7 @@ func (i *importer) addChanges(into tree, bases []string, commit string) error {
 
 // newNote describes the import of the revision from these bases.
 func (i *importer) newNote(bases []string) (n note, err error) {
-	n.Bases, n.Export = bases, i.export
+	n.Bases, n.Export, n.Mirrored = bases, i.export, i.options.mirrored
 	for _, base := range bases {
 		if base == i.lastImported {
 			n.Needs, n.Tenant = append(n.Needs, base), i.rules.Tenant.Name

@@ -12,16 +12,16 @@ import (
 type treeChange struct {
 	path string
 	mode uint32
-	// A blob is named by its mark, and a tree or a submodule by its id.
+	// A new blob is named by its mark, and anything else by its id.
 	mark int
 	id   string
 }
 
 func (c treeChange) String() string {
-	switch c.mode {
-	case 0:
+	switch {
+	case c.mode == 0:
 		return "D " + quote(c.path)
-	case treeMode, submoduleMode:
+	case c.id != "":
 		return fmt.Sprintf("M %o %s %s", c.mode, c.id, quote(c.path))
 	}
 	return fmt.Sprintf("M %o :%d %s", c.mode, c.mark, quote(c.path))

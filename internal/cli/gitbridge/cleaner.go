@@ -19,21 +19,27 @@ type cleaner struct {
 }
 
 func newCleaner(objects *objects, before tree) (cleaner, error) {
-	c := cleaner{
-		objects: objects, attributes: newAttributes(objects.repo.ctx),
+	attributes, err := objects.attributesOf(before)
+	return cleaner{
+		objects: objects, attributes: attributes,
 		lfsFolder: sync.OnceValues(objects.repo.lfsFolder),
 		before:    before, hadCRLF: map[string]bool{}, sources: []tree{before},
-	}
-	for path, e := range before {
+	}, err
+}
+
+// attributesOf reads the .gitattributes of a tree.
+func (o *objects) attributesOf(files tree) (*attributes, error) {
+	a := newAttributes(o.repo.ctx)
+	for path, e := range files {
 		if e.isFile() && isAttributes(path) {
-			content, err := objects.read(e.id)
+			content, err := o.read(e.id)
 			if err != nil {
-				return c, err
+				return nil, err
 			}
-			c.attributes.set(path, e.mode, content)
+			a.set(path, e.mode, content)
 		}
 	}
-	return c, nil
+	return a, nil
 }
 
 // blobOf returns a regular file's blob. What came from git goes back as it was, even if git would now store it otherwise.

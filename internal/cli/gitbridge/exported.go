@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cli/backup"
@@ -25,7 +24,12 @@ const (
 	versionTrailer = "Branchyard-Version: " // with it
 	hashTrailer    = "Branchyard-Hash: "    // with it: that version's place in the hash chain
 	viewTrailer    = "Branchyard-View: "    // on an export of part of the workspace: its prefixes, in JSON
+	prefixTrailer  = "Branchyard-Prefix: "  // on an export of one directory as the repository's top: its quoted path
 )
+
+// historyTrailer has the history's id, on an export of a cluster that was restored under the same name.
+// Its versions' numbers have been used before.
+const historyTrailer = "Branchyard-History: "
 
 // committerDomain ends the address of an exported commit's committer, whom git replaces when it amends, rebases or picks one.
 const committerDomain = "@branchyard.invalid"
@@ -36,12 +40,12 @@ var errForeign = errors.New("was not exported from this cluster")
 // errOtherFiles says that a commit has the trailers of one of this cluster's versions, and not its files.
 var errOtherFiles = errors.New("but other files")
 
-// viewOf returns the value of viewTrailer for what some rules may read, or "" if that is everything.
-func viewOf(rules access.Rules) string {
-	if rules.CanRead("") {
+// view returns the value of viewTrailer for what the caller may read, or "" if that is all of the prefix.
+func (w *workspace) view() string {
+	if w.rules.CanRead(w.prefix) {
 		return ""
 	}
-	view, _ := json.Marshal(slices.Sorted(slices.Values(slices.Concat(rules.Tenant.ReadPrefixes, rules.Tenant.WritePrefixes)))) // strings always encode
+	view, _ := json.Marshal(slices.Sorted(slices.Values(slices.Concat(w.rules.Tenant.ReadPrefixes, w.rules.Tenant.WritePrefixes)))) // strings always encode
 	return string(view)
 }
 
@@ -58,7 +62,7 @@ func trailer(message, name string) string {
 // An export is a git commit with an export's trailers.
 type export struct {
 	id, parent, cluster, hash string
-	view                      string
+	view, prefix, history     string
 	version                   uint64
 	// rewritten says that somebody has amended, rebased or cherry-picked it.
 	rewritten bool
@@ -72,13 +76,12 @@ type export struct {
 type verifier struct {
 	*workspace
 	objects *objects
-	origins func() ([]backup.Origin, error)
 	// exact asks for just the files that the caller may read, as a branch must have that the caller adds to.
 	exact bool
 }
 
 func newVerifier(w *workspace, o *objects) *verifier {
-	return &verifier{workspace: w, objects: o, origins: sync.OnceValues(func() ([]backup.Origin, error) { return backup.Origins(w.ctx, w.Client) })}
+	return &verifier{workspace: w, objects: o}
 }
 
 // claim returns what a commit says of itself. Its version is 0 if it says nothing.
@@ -90,6 +93,8 @@ func (v *verifier) claim(id string) (*export, error) {
 func parseClaim(id string, raw []byte) *export {
 	header, message, _ := strings.Cut(string(raw), "\n\n")
 	e := &export{id: id, cluster: trailer(message, clusterTrailer), hash: trailer(message, hashTrailer), view: trailer(message, viewTrailer)}
+	e.prefix, _ = strconv.Unquote(trailer(message, prefixTrailer)) // the root has none
+	e.history = trailer(message, historyTrailer)
 	e.version, _ = strconv.ParseUint(trailer(message, versionTrailer), 10, 63)
 	_, parents, _ := strings.Cut(header, "\nparent ")
 	e.parent, _, _ = strings.Cut(parents, "\n")
@@ -102,6 +107,8 @@ func (v *verifier) verify(e *export) error {
 	foreign := fmt.Errorf("commit %.12s %w", e.id, errForeign)
 	if e.version == 0 {
 		return foreign
+	} else if e.prefix != v.prefix {
+		return fmt.Errorf("%w with the same --prefix", foreign)
 	}
 	// A copy on top of other commits may have the right tree, but the workspace does not have those commits.
 	if e.rewritten && e.parent != "" {
@@ -110,14 +117,21 @@ func (v *verifier) verify(e *export) error {
 			return cmp.Or(err, foreign)
 		}
 	}
-	if e.version <= v.head && (e.cluster == "" || e.cluster == v.caller.Cluster) {
+	continued, err := v.continued()
+	if err != nil {
+		return err
+	}
+	shared := slices.ContainsFunc(continued, func(o backup.Origin) bool { return o.Cluster == e.cluster && e.version <= o.Version })
+	if e.version <= v.head && (e.cluster == "" || e.cluster == v.caller.Cluster || shared) {
 		commit, err := v.commit(e.version)
 		switch {
 		case err != nil:
 			return err
 		case commit == nil && e.cluster != "" && !e.rewritten:
-			e.collected = true
-			return nil
+			history, err := v.laterHistory()
+			if e.collected = shared || history == "" || history == e.history; e.collected || err != nil {
+				return err
+			}
 		case commit == nil:
 			foreign = fmt.Errorf("%w, or its version %d is no longer kept", foreign, e.version)
 		case strings.EqualFold(hex.EncodeToString(commit.Hash), e.hash):
@@ -147,33 +161,39 @@ func (v *verifier) verify(e *export) error {
 
 // sameTree compares a commit's tree with its version's files, as far as the caller may read them.
 func (v *verifier) sameTree(e *export) (bool, error) {
-	repo := v.objects.repo
-	if written, err := repo.writtenTips(); err != nil || slices.Contains(written, writtenAs(e.id, viewOf(v.rules))) {
+	if written, err := v.objects.repo.writtenTips(); err != nil || slices.Contains(written, writtenAs(e.id, v.view())) {
 		return err == nil, err
 	}
+	return v.sameFiles(e, e.rewritten)
+}
+
+// sameFiles is sameTree for any commit and version. A strict comparison also asks for the same submodules, and lets a
+// blob differ from its file only as that version's attributes say. An earlier release's exports need not meet that.
+func (v *verifier) sameFiles(e *export, strict bool) (bool, error) {
+	repo := v.objects.repo
 	entries, treeErr := repo.readTree(e.id)
-	files, listErr := v.list(e.version, "")
-	noted, notesErr := readSubmodules(v.ctx, v.Client, e.version, "")
+	files, listErr := v.list(e.version, v.prefix)
+	noted, notesErr := readSubmodules(v.ctx, v.Client, e.version, v.prefix)
 	if err := errors.Join(treeErr, listErr, notesErr); err != nil {
 		return false, err
 	}
 	held := newSubmodules(entries.submodules())
-	if e.rewritten && !maps.Equal(held.commits, noted) {
+	if strict && !maps.Equal(held.commits, noted) {
 		return false, nil
 	}
 	exported := access.Rules{Tenant: &api.Tenant{}}
 	if !v.exact {
 		_ = json.Unmarshal([]byte(e.view), &exported.Tenant.ReadPrefixes) // with no view that makes sense, it must have every file
 	}
-	maps.DeleteFunc(entries, func(path string, e entry) bool { return !e.isBlob() || !v.exact && !v.rules.CanRead(path) })
+	maps.DeleteFunc(entries, func(path string, e entry) bool { return !e.isBlob() || !v.exact && !v.rules.CanRead(v.full(path)) })
 	maps.DeleteFunc(files, func(path string, file *api.Entry) bool {
-		return forbidden(path, gitMode(file.Mode) == linkMode) || held.inTheWayOf(path) || !v.rules.CanRead(path) || !exported.CanRead(path)
+		return forbidden(path, gitMode(file.Mode) == linkMode) || held.inTheWayOf(path) || !v.rules.CanRead(v.full(path)) || !exported.CanRead(path)
 	})
 	for path := range files {
 		if _, present := entries[path]; present || !isInspected(path) {
 			continue
 		}
-		content, readErr := v.ReadFile(v.ctx, path, &e.version)
+		content, readErr := v.ReadFile(v.ctx, v.full(path), &e.version)
 		if refused, err := repo.refuses(path, content); readErr != nil || err != nil {
 			return false, cmp.Or(readErr, err)
 		} else if refused {
@@ -200,9 +220,16 @@ func (v *verifier) sameTree(e *export) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	var under *attributes
+	if strict {
+		if under, err = v.objects.attributesOf(entries); err != nil {
+			return false, err
+		}
+		defer under.close()
+	}
 	err = v.objects.readAll(ids, func(n int, blob []byte, err error) error {
 		if err == nil {
-			err = v.compare(e, paths[n], files[paths[n]], blob)
+			err = v.compare(e, paths[n], files[paths[n]], blob, under)
 		}
 		return err
 	})
@@ -212,16 +239,24 @@ func (v *verifier) sameTree(e *export) (bool, error) {
 	return err == nil, err
 }
 
-// compare returns errForeign unless blob is the file, or what an export makes of it under some attributes.
-func (v *verifier) compare(e *export, path string, file *api.Entry, blob []byte) error {
-	switch sum := sha256.Sum256(blob); {
-	case bytes.Equal(sum[:], file.Sha256), !e.rewritten && bytes.Equal(blob, pointer(file.Sha256, file.Size)):
+// compare returns errForeign unless blob is the file, or what an export makes of it under some attributes, or any if they are nil.
+func (v *verifier) compare(e *export, path string, file *api.Entry, blob []byte, under *attributes) (err error) {
+	if sum := sha256.Sum256(blob); bytes.Equal(sum[:], file.Sha256) {
 		return nil
-	case e.rewritten:
+	} else if e.rewritten {
 		return errForeign
 	}
-	content, err := v.ReadFile(v.ctx, path, &e.version)
-	if err == nil && !bytes.Equal(withLF(content), blob) {
+	how := asText
+	if under != nil {
+		if how, err = under.treatment(path); err != nil {
+			return err
+		}
+	}
+	if (under == nil || how == asLFS) && bytes.Equal(blob, pointer(file.Sha256, file.Size)) {
+		return nil
+	}
+	content, err := v.ReadFile(v.ctx, v.full(path), &e.version)
+	if err == nil && !how.explains(content, blob) {
 		err = errForeign
 	}
 	return err

@@ -29,18 +29,47 @@ func (s *stream) writeHistory(after, last uint64, progress func(version, last ui
 		if progress != nil {
 			progress(change.Version, last)
 		}
-		commit := change.Commit
-		message := messageOf(commit)
-		if s.stale {
-			return s.writeSnapshot(commit, message)
+		if err := s.writeVersion(change.Commit); err != nil {
+			return err
 		}
-		if revision := trailer(commit.Message, access.GitTrailer); revision != "" && s.imported == nil {
-			if err := s.joinUnnoted(commit.Tenant, revision); err != nil {
-				return err
-			}
+		// Only the last version of a batch was checked.
+		if s.pause != nil && change.Version < last && change.Commit.CheckedVersion <= change.Version && s.pause(change.Version) {
+			return errPaused
 		}
-		return s.writeCommit(commit, message, false)
+		return nil
 	})
+}
+
+var errPaused = errors.New("the export has paused")
+
+// writeVersion ends the commit under way, whose changes have all been applied.
+func (s *stream) writeVersion(commit *api.Commit) error {
+	message := messageOf(commit)
+	switch {
+	case s.wider || s.prefix != "" && commit.ChangesOmitted: // whatever it says may be about the rest
+		commit, message = anonymous(commit), fmt.Sprintf("Version %d\n\n", commit.Version)
+	case len(s.joined) > 0 && s.imported != nil && s.imported.Mirrored: // the host has its subject already
+		message = messageOf(&api.Commit{Message: fmt.Sprintf("Merge commit '%.12s'", s.joined[0]), Tenant: commit.Tenant, Run: commit.Run})
+	case s.prefix != "" && s.imported != nil: // a version that it names may have been a wider one
+		message = mergedWithAuthor().ReplaceAllString(message, "$1")
+	}
+	if s.stale {
+		return s.writeSnapshot(commit, message)
+	}
+	if revision := trailer(commit.Message, access.GitTrailer); revision != "" && s.imported == nil && s.prefix == "" {
+		if err := s.joinUnnoted(commit.Tenant, revision); err != nil {
+			return err
+		}
+	}
+	if err := s.reconvert(commit.Version); err != nil {
+		return err
+	}
+	return s.writeCommit(commit, message, false)
+}
+
+// anonymous returns a commit without its run, author and message.
+func anonymous(commit *api.Commit) *api.Commit {
+	return &api.Commit{Version: commit.Version, Hash: commit.Hash, UnixNs: commit.UnixNs, Tenant: "branchyard"}
 }
 
 func messageOf(commit *api.Commit) string {
@@ -51,12 +80,16 @@ func messageOf(commit *api.Commit) string {
 // apply adds a change to the commit under way.
 func (s *stream) apply(change *api.FileChange) error {
 	path, err := api.UnquotePath(change.Path)
-	if err != nil || s.stale {
+	if err != nil {
 		return err
+	} else if change.Kind == api.FileChange_KIND_CONTEXT {
+		return s.applyNote(path, change.Data)
+	}
+	path, inside := s.relative(path)
+	if s.wider = s.wider || !inside; !inside || s.stale {
+		return nil
 	}
 	switch change.Kind {
-	case api.FileChange_KIND_CONTEXT:
-		return s.applyNote(path, change.Data)
 	case api.FileChange_KIND_SPLICED:
 		file, err := s.splice(path, change)
 		if err != nil {
@@ -83,17 +116,28 @@ func (s *stream) apply(change *api.FileChange) error {
 }
 
 func (s *stream) applyNote(key string, value []byte) error {
-	if path, isSubmodule := strings.CutPrefix(key, access.GitSubmodules); isSubmodule {
+	about, _ := access.GitNotePath(key)
+	if s.wider = s.wider || !access.Within(about, s.prefix); s.stale {
+		return nil
+	}
+	if path, isSubmodule := strings.CutPrefix(key, access.GitSubmodules+s.full("")); isSubmodule {
 		// The files that a submodule hid come back when it goes.
 		s.stale = !s.putSubmodule(path, string(value)) && s.submodules.commits[path] != ""
 		return nil
 	}
 	revision, dir, n, isNote := parseNote(strings.TrimPrefix(key, access.GitImports), value)
-	if !isNote {
+	if !isNote || !strings.HasPrefix(key, access.GitImports) {
 		return nil
 	}
-	if s.imported = &n; dir != "" {
+	if s.imported = &n; dir != s.prefix {
 		return nil
+	}
+	if s.forMirror {
+		if onHost, err := s.repo.holds(s.hostTip, revision); err != nil || !onHost && !n.Mirrored {
+			return err
+		} else if !onHost {
+			return errDropped
+		}
 	}
 	return s.join(revision)
 }
@@ -142,7 +186,7 @@ func (s *stream) putSubmodule(path, commit string) bool {
 }
 
 func (s *stream) read(path string, version uint64) (mode uint32, data []byte, err error) {
-	_, err = s.Walk(s.ctx, &api.ExportRequest{Path: api.QuotePath(path), At: &version, OneFile: true}, func(_ string, file *api.File) error {
+	_, err = s.Walk(s.ctx, &api.ExportRequest{Path: api.QuotePath(s.full(path)), At: &version, OneFile: true}, func(_ string, file *api.File) error {
 		mode, data = file.Entry.Mode, file.Data
 		return nil
 	})
@@ -151,19 +195,18 @@ func (s *stream) read(path string, version uint64) (mode uint32, data []byte, er
 
 // writeSquashed writes the versions in (after, last] as one git commit.
 func (s *stream) writeSquashed(after uint64, last *api.Commit) error {
-	squashed := &api.Commit{Version: last.Version, Hash: last.Hash, UnixNs: last.UnixNs, Tenant: "branchyard"}
-	return s.writeSnapshot(squashed, fmt.Sprintf("Versions %d to %d\n\n", after+1, last.Version))
+	return s.writeSnapshot(anonymous(last), fmt.Sprintf("Versions %d to %d\n\n", after+1, last.Version))
 }
 
-// writeSnapshot writes the whole workspace at a version, in place of the commit under way.
+// writeSnapshot writes all of the prefix at a version, in place of the commit under way.
 func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 	s.pending = pending{}
 	clear(s.merged.newest)
-	files, err := s.list(commit.Version, "")
+	files, err := s.list(commit.Version, s.prefix)
 	if err != nil {
 		return err
 	}
-	attributes, err := s.loadAttributes(commit.Version, "", files)
+	attributes, err := s.loadAttributes(commit.Version, s.prefix, files)
 	if err != nil {
 		return err
 	}
@@ -185,12 +228,49 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 			imports[n.version] = &n
 		}
 	}
-	if _, err := s.Walk(s.ctx, &api.ExportRequest{At: &commit.Version}, func(path string, file *api.File) error {
+	if !s.keptHasAttributesOf(files) {
+		s.kept = nil
+	}
+	s.putUnchanged(files)
+	if err := s.readEach(commit.Version, files, func(path string, file *api.File) error {
 		return s.putWhole(path, file.Entry.Mode, file.Data, source{file.Entry.Version, imports[file.Entry.Version]})
 	}); err != nil {
 		return err
 	}
 	return s.writeCommit(commit, message, true)
+}
+
+// putUnchanged adds those of some files whose blobs are kept, and takes them off the list.
+func (s *stream) putUnchanged(files map[string]*api.Entry) {
+	for path, file := range files {
+		if e := s.kept[path]; e.isBlob() && file.Version <= s.keptAt && !s.submodules.inTheWayOf(path) {
+			s.changes = append(s.changes, treeChange{path: path, mode: e.mode, id: e.id})
+			delete(files, path)
+		}
+	}
+}
+
+// readEach visits some files of the prefix. It asks for them singly if they are few beside those that are kept.
+func (s *stream) readEach(version uint64, files map[string]*api.Entry, visit func(path string, file *api.File) error) error {
+	const filesPerCall = 16 // about as many as a walk gives in the time of one call
+	requests := []*api.ExportRequest{{Path: api.QuotePath(s.prefix), At: &version}}
+	if len(files)*filesPerCall <= len(s.kept) {
+		requests = nil
+		for path := range files {
+			requests = append(requests, &api.ExportRequest{Path: api.QuotePath(s.full(path)), At: &version, OneFile: true})
+		}
+	}
+	for _, request := range requests {
+		if _, err := s.Walk(s.ctx, request, func(path string, file *api.File) error {
+			if path, _ = s.relative(path); files[path] == nil {
+				return nil
+			}
+			return visit(path, file)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func isForbiddenFile(path string) bool { return forbidden(path, false) }
@@ -206,20 +286,23 @@ func (s *stream) newestOf(revisions []string) ([]string, error) {
 
 // applyAllNotes gives the commit under way a version's submodules, and as parents the newest revisions that it has imported.
 func (s *stream) applyAllNotes(version uint64, imported map[string]notes) error {
-	last, _, lastErr := readLastImported(s.repo, s.Client, version, s.caller.Tenant, "")
-	commits, err := readSubmodules(s.ctx, s.Client, version, "")
+	last, _, lastErr := readLastImported(s.repo, s.Client, version, s.caller.Tenant, s.prefix)
+	commits, err := readSubmodules(s.ctx, s.Client, version, s.prefix)
 	if err := errors.Join(lastErr, err); err != nil {
 		return err
 	}
-	if len(imported[""]) == 0 {
+	if len(imported[s.prefix]) == 0 {
 		unnoted, err := s.repo.readTree(last)
 		if err != nil {
 			return err
 		}
 		maps.Copy(commits, unnoted.submodules())
 	}
-	s.putSubmodules(commits)
-	newest, err := s.newestOf(slices.Sorted(maps.Keys(imported[""].whole(last))))
+	if s.putSubmodules(commits); s.forMirror {
+		s.joined = s.otherParents
+		return nil
+	}
+	newest, err := s.newestOf(slices.Sorted(maps.Keys(imported[s.prefix].whole(last))))
 	for _, revision := range newest {
 		_, sourceErr := s.addSource(revision)
 		err = cmp.Or(err, sourceErr, s.join(revision))
@@ -244,7 +327,7 @@ func (s *stream) putWhole(path string, mode uint32, data []byte, from source) (e
 
 // skipIfRefused leaves out a file of an agent's that would keep the branch from being pushed, and reports whether it did.
 func (s *stream) skipIfRefused(path string, from source, content func() []byte) (bool, error) {
-	if from.imported.tookFromGit(path) || !isInspected(path) || s.submodules.inTheWayOf(path) {
+	if from.imported.tookFromGit(s.full(path)) || !isInspected(path) || s.submodules.inTheWayOf(path) {
 		return false, nil
 	}
 	refused, err := s.repo.refuses(path, content())

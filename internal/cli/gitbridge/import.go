@@ -29,6 +29,11 @@ type ImportOptions struct {
 	MergeLines bool
 	// NoHistory brings none of the revision's commits, and removes those that earlier imports brought.
 	NoHistory bool
+	// AcceptLostRuns takes the exports of runs that a restore from an archive has lost.
+	AcceptLostRuns bool
+
+	// mirrored says that the revision is the tip of a mirror's branch.
+	mirrored bool
 }
 
 // An importer merges one revision into one version of the workspace. Its paths start at the prefix.
@@ -88,7 +93,7 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 		return nil, err
 	}
 	result.Unchanged += i.plan.unchanged
-	report := &client.ImportReport{ImportResult: result}
+	report := &client.ImportReport{ImportResult: result, Outdated: options.mirrored && len(i.plan.conflicts) > 0}
 	for _, path := range slices.Sorted(maps.Keys(tree(i.plan.after).submodules())) {
 		report.Skipped = append(report.Skipped, client.Skipped{Path: api.QuotePath(path), Reason: "a submodule, whose commit is noted; import its files with --prefix"})
 	}
@@ -119,6 +124,10 @@ func (i *importer) prepare(cluster *client.Client) (_ *api.ImportHeader, err err
 	}
 	bases, err := i.findBases()
 	if err != nil {
+		return nil, err
+	} else if i.options.mirrored && slices.Contains(bases, i.revision) {
+		return nil, errHasRevision
+	} else if err := i.checkLostRuns(bases); err != nil {
 		return nil, err
 	}
 	base, baseErr := i.baseTree(bases)
@@ -155,7 +164,7 @@ func (i *importer) changes(yield func(client.File, error) bool) {
 
 func (i *importer) readWorkspace(cluster *client.Client) (err error) {
 	ctx, dir := i.repo.ctx, i.options.Prefix
-	if i.workspace, err = connect(ctx, cluster, i.options.Tenant); err != nil {
+	if i.workspace, err = connect(ctx, cluster, i.options.Tenant, dir); err != nil {
 		return err
 	}
 	declared, err := cluster.Policy(ctx)
@@ -252,6 +261,10 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	}
 	// The bases came from the notes, and another import may have brought some of the same commits.
 	header.ContextReads = slices.Compact([]string{access.GitImports, space + access.GitImports, access.GitSubmodules})
+	if i.options.mirrored {
+		last, _ := json.Marshal(lastMirrored{Revision: i.revision, Bases: bases}) // strings always encode
+		put(access.GitMirrored+dir, last)
+	}
 	value, err := json.Marshal(n)
 	put(noteKey(space, i.revision, dir), value)
 	return header, err

@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/base/lazy"
 )
 
 // maxMergedWith bounds the trailers of one import, each of which takes a call.
 const maxMergedWith = 8
+
+var mergedWithAuthor = lazy.Regexp(`(?m)^(Merged-With: version \d+) by .*$`)
 
 // mergedWithTrailers returns a line for each of the newest commits whose files the plan merges with the revision's.
 // Nobody has reviewed such a file as it lands, so the message says whose work is in it.

@@ -33,6 +33,8 @@ type note struct {
 	Local []string `json:"local,omitempty"`
 	// Tenant is set if some of Needs are known only to that tenant.
 	Tenant string `json:"tenant,omitempty"`
+	// Mirrored says that the revision was the tip of a mirror's branch.
+	Mirrored bool `json:"mirrored,omitempty"`
 
 	private bool
 	version uint64 // of the import, as far as the gateway says

@@ -78,7 +78,7 @@ func (l *LineEndings) treatmentAt(ctx context.Context, path string, version uint
 // keepsCRLF reports whether a file's line endings may have come from git. Where git guesses at text, edits keep those too.
 func (l *LineEndings) keepsCRLF(ctx context.Context, path string, version uint64, how treatment) (bool, error) {
 	if l.provenance == nil {
-		w, err := connect(ctx, l.cluster, "")
+		w, err := connect(ctx, l.cluster, "", "")
 		if err == nil {
 			l.provenance, err = w.readProvenance(w.head)
 		}

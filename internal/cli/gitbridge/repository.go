@@ -86,10 +86,19 @@ func realPath(dir string) (string, error) {
 // environment returns the caller's, without the GIT_* variables but those that start with a kept prefix.
 // Git may not look for a repository above r.dir.
 func (r repository) environment(kept ...string) []string {
-	return append(slices.DeleteFunc(os.Environ(), func(variable string) bool {
+	return append(environmentWith(kept), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.dir))
+}
+
+// TransportEnvironment returns the caller's, with only those of git's variables that say how to reach a remote.
+func TransportEnvironment() []string {
+	return environmentWith(append([]string{"GIT_CONFIG_"}, transportVariables...))
+}
+
+func environmentWith(kept []string) []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		isKept := slices.ContainsFunc(kept, func(prefix string) bool { return strings.HasPrefix(variable, prefix) })
 		return strings.HasPrefix(variable, "GIT_") && !isKept
-	}), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.dir))
+	})
 }
 
 func (r repository) command(args ...string) *exec.Cmd {
@@ -171,6 +180,14 @@ func (r repository) present(ids ...string) (found []string, err error) {
 func (r repository) isAncestor(older, newer string) (bool, error) {
 	_, yes, err := r.ask("merge-base", "--is-ancestor", older, newer)
 	return yes, err
+}
+
+// holds reports whether a commit's history has another, which this repository may lack.
+func (r repository) holds(newer, older string) (bool, error) {
+	if found, err := r.present(older); len(found) == 0 || newer == "" {
+		return false, err
+	}
+	return r.isAncestor(older, newer)
 }
 
 // mergeBases returns the best common ancestors of a commit and of a merge of the others.

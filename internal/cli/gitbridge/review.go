@@ -18,6 +18,8 @@ type ReviewOptions struct {
 	Branch string
 	// Squash writes one git commit for the history that DefaultBranch lacks.
 	Squash bool
+	// Prefix is as in ExportOptions. The run must have changed no file outside it.
+	Prefix string
 }
 
 // ExportRun makes a git branch whose last commit has a run's kept changes, on top of an export of the version that
@@ -33,7 +35,7 @@ func ExportRun(ctx context.Context, cluster *client.Client, dir string, options 
 	if err != nil {
 		return nil, err
 	}
-	w, err := connect(ctx, cluster, "")
+	w, err := connectToExport(ctx, cluster, options.Prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +112,7 @@ func (v *verifier) exportUpTo(version uint64) (*export, error) {
 			return &export{}, nil
 		}
 		e, err = v.claim(newer.parent)
-		if err == nil && (e.version == 0 || e.rewritten || e.cluster != newer.cluster || e.view != newer.view) {
+		if err == nil && (e.version == 0 || e.rewritten || e.cluster != newer.cluster || e.view != newer.view || e.prefix != newer.prefix) {
 			return &export{}, nil
 		}
 	}
@@ -126,13 +128,18 @@ func (s *stream) writeReview(base *export, receipt *api.Receipt, changes []*api.
 	for _, change := range changes {
 		if err := s.apply(change); err != nil {
 			return err
+		} else if s.wider {
+			return fmt.Errorf("run %q also changed %s, which is outside the prefix", receipt.Id, change.Path)
 		}
+	}
+	if err := s.reconvert(receipt.Fork); err != nil {
+		return err
 	}
 	commit := &api.Commit{
 		Run: receipt.Id, Tenant: receipt.Tenant, Author: receipt.Author,
 		Message: receipt.Message, UnixNs: receipt.EndedUnixNs,
 	}
-	message := defuse(messageOf(commit), clusterTrailer, versionTrailer, hashTrailer, viewTrailer)
+	message := defuse(messageOf(commit), clusterTrailer, versionTrailer, hashTrailer, viewTrailer, prefixTrailer) + s.prefixLine()
 	return s.endCommit(commit, message, false)
 }
 
@@ -148,13 +155,9 @@ func (s *stream) writeUpTo(base *export, version uint64, squash bool) error {
 		s.stale = base.inherited
 		return s.writeHistory(first, version, nil)
 	}
-	// The log hides some commits, such as the queue's. They change no file that the caller may read.
-	listing, err := s.Log(s.ctx, "", &version, 1)
-	if err == nil && len(listing) == 0 {
-		listing, err = s.standIn(version)
-	}
-	if err != nil || len(listing) == 0 || listing[0].Version <= first {
+	last, err := s.lastCommit(version)
+	if err != nil || last.GetVersion() <= first {
 		return err
 	}
-	return s.writeSquashed(first, listing[0])
+	return s.writeSquashed(first, last)
 }

@@ -17,9 +17,6 @@ var (
 
 // reviewedTrailers names the runs whose review commits a plan lands, so that their changes land only once.
 func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
-	if i.options.Prefix != "" {
-		return "", nil
-	}
 	ids, err := i.repo.revList(i.revision, bases, "--no-merges", "--fixed-strings", "--grep=Branchyard-Run: ")
 	if err != nil {
 		return "", err
@@ -31,7 +28,7 @@ func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 			return "", err
 		}
 		committed := committerTime.FindSubmatch(raw)
-		if claim := parseClaim(id, raw); committed == nil || claim.version != 0 && !claim.rewritten {
+		if claim := parseClaim(id, raw); committed == nil || claim.prefix != i.prefix || claim.version != 0 && !claim.rewritten {
 			continue
 		}
 		paths, err := i.repo.run("diff-tree", "-r", "-z", "--root", "--no-commit-id", "--no-renames", "--name-only", id, "--")

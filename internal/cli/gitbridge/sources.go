@@ -24,15 +24,20 @@ type importedTrees struct {
 	complete bool
 }
 
-func (s *stream) originOf(path string, content []byte, from source) (came origin, err error) {
-	if from.imported.tookFromGit(path) {
-		return fromGit, nil
-	}
+func (s *stream) loadProvenance() (err error) {
 	if s.provenance == nil {
 		s.dirs = map[string]importedTrees{}
-		if s.provenance, err = s.readProvenance(s.head); err != nil {
-			return fromRun, err
-		}
+		s.provenance, err = s.readProvenance(s.head)
+	}
+	return err
+}
+
+func (s *stream) originOf(path string, content []byte, from source) (came origin, err error) {
+	if path = s.full(path); from.imported.tookFromGit(path) {
+		return fromGit, nil
+	}
+	if err := s.loadProvenance(); err != nil {
+		return fromRun, err
 	}
 	sum := sha256.Sum256(content)
 	if came, err = s.provenance.originOf(path, from.version, sum[:]); came != fromEither {

@@ -25,6 +25,8 @@ type stream struct {
 	parent  string // of the first commit
 	// scratchRef holds the new commits until all are written.
 	scratchRef string
+	// history is the value of historyTrailer.
+	history string
 
 	git     *exec.Cmd
 	pipe    io.Closer
@@ -39,6 +41,10 @@ type stream struct {
 	submodules submodules
 	sourcing
 
+	// pause, if set, is asked after each version that the branch may end with. It stops writeHistory with errPaused.
+	pause func(version uint64) bool
+	mirroring
+
 	pending
 }
 
@@ -51,6 +57,8 @@ type pending struct {
 	imported *note
 	// stale says that changes cannot tell its tree, which must be written whole.
 	stale bool
+	// wider says that it also changed something outside the prefix.
+	wider bool
 }
 
 func startStream(w *workspace, objects *objects, parent string, report *ExportReport) (*stream, error) {
@@ -60,10 +68,12 @@ func startStream(w *workspace, objects *objects, parent string, report *ExportRe
 		git:    repo.command("-c", "core.ignoreCase=false", "fast-import", "--quiet", "--force", "--done"),
 		merged: mergedFiles{newest: map[string]*mergedFile{}, held: map[string][]heldBlob{}},
 	}
-	before, err := repo.readTree(parent)
-	if err != nil {
+	before, treeErr := repo.readTree(parent)
+	history, err := w.laterHistory()
+	if err := cmp.Or(treeErr, err); err != nil {
 		return nil, err
 	}
+	s.history = history
 	s.submodules = newSubmodules(before.submodules())
 	s.cleaner, err = newCleaner(objects, before)
 	s.git.Stderr = &s.problem
@@ -123,10 +133,13 @@ func (s *stream) previous() string {
 
 // writeCommit ends the commit under way as the export of a version.
 func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) error {
-	if view := viewOf(s.rules); view != "" {
+	if view := s.view(); view != "" {
 		message += viewTrailer + view + "\n"
 	} else { // an agent's message could otherwise supply one
 		message = defuse(message, viewTrailer)
+	}
+	if message = defuse(message, prefixTrailer) + s.prefixLine(); s.history != "" {
+		message += historyTrailer + s.history + "\n"
 	}
 	message = fmt.Sprintf("%s%s%s\n%s%d\n%s%x\n", message,
 		clusterTrailer, s.caller.Cluster, versionTrailer, commit.Version, hashTrailer, commit.Hash)

@@ -54,7 +54,7 @@ func (s *stream) joinUnnoted(tenant, revision string) error {
 
 // recallUnnoted prepares for the versions after one whose export may have dropped the last import's submodules.
 func (s *stream) recallUnnoted(after uint64) error {
-	last, _, err := readLastImported(s.repo, s.Client, s.head, s.caller.Tenant, "")
+	last, _, err := readLastImported(s.repo, s.Client, s.head, s.caller.Tenant, s.prefix)
 	if err != nil || last == "" {
 		return err
 	}
@@ -64,7 +64,7 @@ func (s *stream) recallUnnoted(after uint64) error {
 	}
 	imported, notesErr := readNotes(s.ctx, s.Client, after, "")
 	exported, err := s.repo.isAncestor(last, s.parent)
-	if exported && len(imported[""]) == 0 {
+	if exported && len(imported[s.prefix]) == 0 {
 		s.putSubmodules(source.submodules())
 	}
 	return cmp.Or(notesErr, err)

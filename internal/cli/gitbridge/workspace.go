@@ -3,10 +3,13 @@ package gitbridge
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/cli/backup"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
@@ -18,11 +21,17 @@ type workspace struct {
 	// rules are those of the token, or of the tenant that it acts as.
 	rules access.Rules
 	head  uint64
+	// prefix is the directory that is the top of the git repository, or "" for the root.
+	prefix string
+	// origins are the clusters whose backups it was restored from, and continued those whose archives.
+	origins, continued func() ([]backup.Origin, error)
 }
 
 // connect takes the head, and holds it until ctx ends. The tenant is "" for the token's own.
-func connect(ctx context.Context, cluster *client.Client, tenant string) (w *workspace, err error) {
-	w = &workspace{Client: cluster, ctx: ctx}
+func connect(ctx context.Context, cluster *client.Client, tenant, prefix string) (w *workspace, err error) {
+	w = &workspace{Client: cluster, ctx: ctx, prefix: prefix}
+	w.origins = sync.OnceValues(func() ([]backup.Origin, error) { return backup.Origins(ctx, cluster) })
+	w.continued = sync.OnceValues(func() ([]backup.Origin, error) { return backup.Continued(ctx, cluster) })
 	if w.caller, err = cluster.Ping(ctx); err != nil {
 		return nil, err
 	}
@@ -44,6 +53,17 @@ func connect(ctx context.Context, cluster *client.Client, tenant string) (w *wor
 		cluster.HoldVersion(ctx, w.head)
 	}
 	return w, err
+}
+
+// laterHistory returns the value of historyTrailer, or "" if the cluster needs none.
+func (w *workspace) laterHistory() (string, error) {
+	origins, err := w.origins()
+	continued, errContinued := w.continued()
+	if !slices.ContainsFunc(slices.Concat(origins, continued), func(o backup.Origin) bool { return o.Cluster == w.caller.Cluster }) {
+		return "", errors.Join(err, errContinued)
+	}
+	history, err := w.History(w.ctx)
+	return history.GetId(), err
 }
 
 // list returns the files under a directory, by their paths from there.

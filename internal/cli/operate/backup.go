@@ -73,16 +73,29 @@ func replaceable(path string) (string, error) {
 }
 
 func newRestore() *cobra.Command {
-	return &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Make a new cluster from a backup",
+	var from string
+	var at uint64
+	command := &cobra.Command{
+		Use:   "restore {FILE | --from URL [--at VERSION]}",
+		Short: "Make a new cluster from a backup or an archive",
 		Long: `Load a backup into a cluster that has no commits. If BRANCHYARD_DIR holds no cluster, a local one is
 started there first. Versions count from 1 again, and tenants need new tokens and secrets.
 Queued runs that had not ended start at once, unless their tenant needs its secrets. Let nobody else use the
-cluster until this has returned.`,
-		Example: "  BRANCHYARD_DIR=./new branchyard restore workspace.tar.zst",
-		Args:    cobra.ExactArgs(1),
+cluster until this has returned.
+
+With --from, versions keep their numbers and runs their receipts. A local cluster is started on the restored data.
+For one that init has just made, the nodes' data is written to its folder, to be copied to their machines.`,
+		Example: "  BRANCHYARD_DIR=./new branchyard restore workspace.tar.zst\n  BRANCHYARD_DIR=./new branchyard restore --from s3://backups/main",
+		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
+			switch archived, versioned := command.Flags().Changed("from"), command.Flags().Changed("at"); {
+			case archived == (len(args) == 1) || versioned && !archived:
+				return cli.UsageError("give a backup's FILE, or else an archive with --from URL and perhaps --at VERSION")
+			case versioned:
+				return restoreFrom(command, from, &at)
+			case archived:
+				return restoreFrom(command, from, nil)
+			}
 			file, err := os.Open(args[0])
 			if err != nil {
 				return err
@@ -110,6 +123,9 @@ cluster until this has returned.`,
 			return restore(command, args)
 		},
 	}
+	command.Flags().StringVar(&from, "from", "", "an archive's URL")
+	command.Flags().Uint64Var(&at, "at", 0, "restore the archive only up to this version")
+	return command
 }
 
 func reportBackup(c cli.Call, verb string, summary backup.Summary) error {

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/cli"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 func newNode() *cobra.Command {
@@ -48,18 +49,27 @@ func forceRejoinFlag(command *cobra.Command, force *bool) {
 func newNodeStop() *cobra.Command {
 	var kill bool
 	command := &cobra.Command{
-		Use:     "stop NAME",
-		Short:   "Stop one node of the local cluster",
-		Long:    "Stop one node of the local cluster. A worker first finishes its runs, and a leader hands over.",
+		Use:   "stop NAME",
+		Short: "Stop one node of the local cluster",
+		Long: "Stop one node of the local cluster. A leader first hands over. A worker finishes its runs and moves its open branches:\n" +
+			"if that takes over 11 minutes the command fails, and the worker goes on stopping.",
 		Example: "  branchyard node stop worker-1\n  branchyard node stop sequencer-1 --kill",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
 			cluster, err := openLocal()
 			if err != nil {
 				return err
 			}
-			if kill {
+			member, err := cluster.Member(args[0])
+			switch {
+			case err != nil:
+				return err
+			case kill:
 				return cluster.Kill(args[0])
+			case member.Role == identity.Worker: // one that answers may have an open branch that no other can take yet
+				if _, err := cluster.Health(command.Context(), args[0]); err == nil {
+					return cluster.StopUnharmed(command.Context(), args[0])
+				}
 			}
 			return cluster.Stop(args[0])
 		},

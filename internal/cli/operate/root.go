@@ -11,6 +11,6 @@ import (
 func NewRoot() *cobra.Command {
 	root := cli.NewRoot()
 	cli.AddGroup(root, "Clusters", newDemo(), newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newRotate(), newDoctor())
-	cli.AddGroup(root, "Proof", newVerify(), newBackup(), newRestore(), newBench(), newChaos())
+	cli.AddGroup(root, "Proof", newVerify(), newBackup(), newArchive(), newRestore(), newBench(), newChaos())
 	return root
 }

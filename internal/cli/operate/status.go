@@ -122,6 +122,7 @@ func reportStatus(c cli.Call, status *api.Status, nodes []nodeStatus) error {
 		} else {
 			fmt.Fprintf(out, "head: version %d\n", status.Head)
 			printShards(out, status.Shards)
+			printArchives(out, status.Archives)
 		}
 		if len(nodes) > 0 {
 			fmt.Fprintln(out)
@@ -137,6 +138,7 @@ func reportStatus(c cli.Call, status *api.Status, nodes []nodeStatus) error {
 			}
 			cli.Row(out, node.Name, state, cmp.Or(node.Zone, "-"), node.Address, node.HttpAddress, node.Note)
 		}
+		printWarnings(out, status.Warnings)
 	})
 }
 

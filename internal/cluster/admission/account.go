@@ -20,7 +20,7 @@ import (
 const (
 	// A tenant's weight in the kernel is multiplied or divided by cpuPriority.
 	cpuPriority = 8
-	// A tag stays within this many ticks of its tenant's share from virtual time.
+	// A tag is at most this many ticks of its tenant's share behind virtual time, and twice as many ahead.
 	creditTicks = 10
 	// A tenant pays for this part of its CPU at least.
 	leastPaid = 0.85
@@ -141,7 +141,7 @@ func (c *Controller) virtualTime() float64 {
 // balance bounds a tenant's credit and debt, and sets what its CPU costs. A small share pays for whole runs all the same.
 func (c *Controller) balance(l *line) {
 	a, credit := &l.account, creditTicks*c.tickOfShare()
-	a.tag = min(max(a.tag, c.books.now-credit), c.books.now+credit+2*a.step)
+	a.tag = min(max(a.tag, c.books.now-credit), c.books.now+2*credit+2*a.step)
 	a.rate = c.price(l) * c.partPaid(l) / l.weight
 }
 

@@ -42,7 +42,7 @@ func (m *model) offerAs(offer Offer, count int, cost time.Duration) {
 		run := &modelRun{tenant: tenant, cost: cost, offered: m.ticks}
 		m.Offer(&Offer{
 			Tenant: tenant, Sandbox: offer.Sandbox, Detach: offer.Detach, Background: offer.Background, Command: offer.Command,
-			Repeatable: offer.Repeatable, MayQueue: offer.MayQueue,
+			Repeatable: offer.Repeatable, MayQueue: offer.MayQueue, Stored: offer.Stored,
 			Refuse: func(*pb.Refusal) { m.refused[tenant]++ },
 			Start: func(ticket *Ticket) {
 				run.ticket, run.started, m.queue = ticket, m.ticks, append(m.queue, run)

@@ -15,6 +15,19 @@ func (t *Ticket) StepAside() (back func()) {
 	return func() { t.update(func() { t.aside-- }) }
 }
 
+// TrySecond is for a run that has a sandbox, and wants another beside it. It returns nil if memory is short. One run of each
+// tenant may always have one, since none may free its memory without.
+func (t *Ticket) TrySecond() (done func()) {
+	t.update(func() {
+		c, q := t.controller, t.queue
+		if total := c.memory.total; q.second == 0 || total == 0 || c.claimedByOthers(q.line)+c.claim(q.line, q.second+1) <= memoryLimit*total {
+			q.second++
+			done = func() { t.update(func() { q.second-- }) }
+		}
+	})
+	return done
+}
+
 // PlaceWanted reports whether some run waits for a place of this one's kind, or for memory.
 func (t *Ticket) PlaceWanted() bool {
 	c := t.controller

@@ -317,6 +317,13 @@ func (c *Controller) newestMayBeTheSender(q *queue) bool {
 	return true
 }
 
+// fitsBesideWaiters reports whether all of a tenant's runs have stepped aside, and leave room for one like those that have ended.
+// They may be waiting for that one, and so free nothing until it has run.
+func (c *Controller) fitsBesideWaiters(q *queue) bool {
+	m := &q.line.memory
+	return q.aside > 0 && q.aside == q.placed && c.claimedByOthers(q.line)+m.all.bytes+m.usual <= memoryLimit*c.memory.total
+}
+
 func (c *Controller) memoryPart(l *line) float64 {
 	return memoryCapacity * c.memory.total * l.weight / c.weight
 }

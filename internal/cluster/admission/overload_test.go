@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -65,5 +66,30 @@ func TestStoredRunsYieldToNewOnesAndAreNotStarved(t *testing.T) {
 	}
 	if want := "snnnnnnnsnnnssc"; order != want {
 		t.Errorf("they started as %s, want %s", order, want)
+	}
+}
+
+// The runs that have started share the cores equally, as they do when the kernel spreads them over several.
+// A flood of short runs fills its queue, and one of long runs waits in it.
+func TestAStoredBacklogHasItsShareBesideAFloodOfNewRuns(t *testing.T) {
+	for cost, waiting := range map[time.Duration]int{TickInterval: 200, 4 * TickInterval: 40} {
+		m, used := computingModel(), map[string]time.Duration{}
+		for range 1200 {
+			m.offerAs(Offer{Tenant: "flood", Sandbox: true, MayQueue: true}, min(waiting-m.line("flood").runs, 10), cost)
+			m.offerAs(Offer{Tenant: "stored", Sandbox: true, Stored: true}, 20-m.line("stored").runs, TickInterval)
+			each := modelCores * TickInterval / time.Duration(max(len(m.queue), modelCores))
+			for _, run := range slices.Clone(m.queue) {
+				used[run.tenant] += min(each, run.cost)
+				if run.cost -= each; run.cost <= 0 {
+					m.queue = slices.DeleteFunc(m.queue, func(other *modelRun) bool { return other == run })
+					run.ticket.Done()
+				}
+			}
+			m.ShareCPU(func(tenant string) time.Duration { return used[tenant] })
+			m.Tick()
+		}
+		if part := float64(used["stored"]) / float64(used["stored"]+used["flood"]); part < 0.46 {
+			t.Errorf("beside runs of %v, two equal tenants had %v", cost, used)
+		}
 	}
 }

@@ -53,6 +53,27 @@ func TestSleepersGetTheSandboxesThatTheirShareTakes(t *testing.T) {
 	}
 }
 
+// The flood's runs fill the worker, and go on landing for seconds after the other tenant has come to need it.
+func TestAFloodThatLosesItsSandboxesGoesOnStartingItsShare(t *testing.T) {
+	m, flood := newModel(false), sleeper{"flood", 520, 10 * time.Second, time.Millisecond}
+	m.SetSandboxes(500)
+	for runs := range 50 { // so that they end evenly
+		m.sleep(200*time.Millisecond, sleeper{"flood", 10 * (runs + 1), flood.sleep, flood.cpu})
+	}
+	m.sleep(8*time.Second, flood)
+	m.SetSandboxes(250)
+	m.sleep(4*time.Second, flood, sleeper{"quiet", 15, 500 * time.Millisecond, time.Millisecond})
+	started := 0
+	for _, run := range m.queue {
+		if run.tenant == "flood" && m.ticks-run.started < usualTicks {
+			started++
+		}
+	}
+	if started == 0 {
+		t.Errorf("it started none, while the other landed %d", m.done["quiet"])
+	}
+}
+
 func TestSandboxesReturnToCapacityOnceATenantIsAlone(t *testing.T) {
 	m, red := newModel(false), sleeper{"red", 30, time.Second, time.Millisecond}
 	m.sleep(5*time.Second, sleeper{"quick", 2, 100 * time.Millisecond, time.Millisecond}, red)

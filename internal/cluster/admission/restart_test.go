@@ -64,3 +64,25 @@ func TestOnlyAFewWindowsOfRunsWaitForTheLeader(t *testing.T) {
 		t.Error("no run starts once the leader has answered")
 	}
 }
+
+// A lost worker's runs have had their turns. If they counted as new ones, their tenant would start nothing for seconds.
+func TestRestartsDoNotKeepTheirTenantFromSpareSandboxes(t *testing.T) {
+	m := newModel(false)
+	m.SetSandboxes(100)
+	quiet := sleeper{"quiet", 50, 5 * time.Second, time.Millisecond}
+	for runs := range 50 { // so that they end evenly
+		m.sleep(100*time.Millisecond, sleeper{"quiet", runs + 1, quiet.sleep, quiet.cpu})
+	}
+	m.sleep(10*time.Second, quiet)
+	for range 60 {
+		var ticket *Ticket
+		m.Offer(&Offer{Tenant: "flood", Sandbox: true, Restart: true, Start: func(started *Ticket) { ticket = started }})
+		if !ticket.Enter(false, func() {}) {
+			t.Fatal("a restart waits, while sandboxes are spare")
+		}
+		ticket.Computing(0)
+	}
+	if m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 5, time.Hour); m.started("flood") != 5 {
+		t.Errorf("%d of its 5 new runs started", m.started("flood"))
+	}
+}

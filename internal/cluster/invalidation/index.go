@@ -40,7 +40,8 @@ type session struct {
 	number        uint64
 	heard         time.Time
 	subscriptions map[uint64]*pb.Subscription
-	invalid       []uint64
+	pacer         Pacer                   // has those of them that are stale
+	invalid       []uint64                // for the next reply
 	reply         func(*pb.Invalidations) // nil unless a call waits
 }
 
@@ -84,15 +85,13 @@ func (x *Index) Subscribe(now time.Time, call *pb.Subscribe, reply func(*pb.Inva
 	}
 	s.number, s.heard, s.reply = call.Number, now, reply
 	for _, serial := range call.Cancelled {
-		delete(s.subscriptions, serial)
+		s.cancel(serial)
 	}
 	for _, subscription := range call.Set {
 		s.subscriptions[subscription.Serial] = subscription
-		if x.invalidates(subscription, nil) {
-			s.invalidate(subscription.Serial)
-		}
+		x.match(s, subscription, nil)
 	}
-	if len(s.invalid) > 0 {
+	if s.release(); len(s.invalid) > 0 {
 		s.answer()
 	}
 }
@@ -122,9 +121,12 @@ func (x *Index) Advance(now time.Time) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for id, s := range x.sessions {
-		if x.noted {
-			x.match(s)
+		if s.pacer.NextRound(); x.noted {
+			for _, subscription := range s.subscriptions {
+				x.match(s, subscription, &x.changed)
+			}
 		}
+		s.release()
 		silence := now.Sub(s.heard).Abs()
 		if len(s.invalid) > 0 || silence >= holdCalls {
 			s.answer()
@@ -138,24 +140,31 @@ func (x *Index) Advance(now time.Time) {
 	}
 }
 
-func (x *Index) match(s *session) {
-	for serial, subscription := range s.subscriptions {
-		if x.invalidates(subscription, &x.changed) {
-			s.invalidate(serial)
-		}
-	}
-}
-
-// invalidates looks only at the keys in a filter, if there is one.
-func (x *Index) invalidates(s *pb.Subscription, filter *bitmap) bool {
+// match looks only at the keys in a filter, if there is one. A run that was stopped or overridden is told at once.
+func (x *Index) match(s *session, subscription *pb.Subscription, filter *bitmap) {
 	changed := func(key uint32, since uint64) bool {
 		return (filter == nil || filter.has(key)) && x.recent.changedAfter(key, since)
 	}
-	return changed(keys.Short(keys.Run(s.Serial)), 0) || slices.ContainsFunc(s.Keys, func(key uint32) bool { return changed(key, s.Since) })
+	if changed(keys.Short(keys.Run(subscription.Serial)), 0) {
+		s.invalidate(subscription.Serial)
+	} else if slices.ContainsFunc(subscription.Keys, func(key uint32) bool { return changed(key, subscription.Since) }) {
+		s.pacer.Add(subscription.Serial)
+	}
+}
+
+func (s *session) release() {
+	for _, serial := range s.pacer.Take(len(s.subscriptions)) {
+		s.invalidate(serial)
+	}
+}
+
+func (s *session) cancel(serial uint64) {
+	delete(s.subscriptions, serial)
+	s.pacer.Drop(serial)
 }
 
 func (s *session) invalidate(serial uint64) {
-	delete(s.subscriptions, serial)
+	s.cancel(serial)
 	s.invalid = append(s.invalid, serial)
 }
 

@@ -112,6 +112,34 @@ func TestAStoppedRunIsToldThoughNothingWasCommitted(t *testing.T) {
 	})
 }
 
+func TestAStormIsSpreadOldestFirstButAKillIsNot(t *testing.T) {
+	const attempts, each, killed, ended = 320, 320 / paceRounds, 318, 319
+	index, now, call := NewIndex(), time.Now(), &pb.Subscribe{Number: 1}
+	for serial := range uint64(attempts) {
+		call.Set = append(call.Set, NewSubscription(serial, 1, []keys.Key{100}))
+	}
+	var told, want []uint64
+	listen := func(reply *pb.Invalidations) { told = append(told, reply.Serials...) }
+	index.Subscribe(now, call, listen)
+	index.Note([]*pb.Changes{{Head: 2, Keys: []uint32{keys.Short(100)}}})
+	for round := range uint64(paceRounds) {
+		call = &pb.Subscribe{Number: round + 2}
+		if round == 1 {
+			index.Note([]*pb.Changes{{Head: 2, Keys: []uint32{keys.Short(keys.Run(killed))}}})
+			want, call.Cancelled = append(want, killed), []uint64{ended}
+		}
+		for serial := round * each; serial < (round+1)*each; serial++ {
+			if serial != killed && serial != ended {
+				want = append(want, serial)
+			}
+		}
+		index.Advance(now)
+		if index.Subscribe(now, call, listen); !slices.Equal(told, want) {
+			t.Fatalf("after round %d, runs %v were told, want %v", round, told, want)
+		}
+	}
+}
+
 func TestSubscriptionsMoveToTheNextGateway(t *testing.T) {
 	for _, failure := range []error{errors.New("connection lost"), nil} {
 		synctest.Test(t, func(t *testing.T) {

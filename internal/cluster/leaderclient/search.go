@@ -17,6 +17,10 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
+// SearchAfter is how long the leader may be silent before another is looked for. A search moves no call unless it finds
+// one, so it begins early enough to be under way when an election ends.
+const SearchAfter = rpc.SilenceLimit / 3
+
 var getHead = &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}
 
 // replace starts a search unless one is under way or has already replaced failed. The result is closed when it ends.
@@ -51,6 +55,10 @@ func (l *Link) replace(failed *route) <-chan struct{} {
 // A store or sequencer has other business on that connection, and so waits for silence.
 func (l *Link) abandon(former, next *route) {
 	onlyOurs := l.node.Role == identity.Worker || l.node.Role == identity.Gateway
+	if onlyOurs && former.isDeposed(next, l.node.Sequencers(l.Config())) {
+		former.Reset()
+		return
+	}
 	byFormer, byNext := former.probe(), next.probe()
 	// Counting steps, and only once the leader is known to answer, forgives its pauses and this node's.
 	for overdue := time.Duration(0); overdue < 3*rpc.SilenceLimit; time.Sleep(retryDelay) {
@@ -70,6 +78,11 @@ func (l *Link) abandon(former, next *route) {
 			overdue += retryDelay
 		}
 	}
+}
+
+// isDeposed reports whether a route goes straight to one sequencer, and another has answered as the leader.
+func (r *route) isDeposed(next *route, sequencers []string) bool {
+	return !r.detour && r.leader != next.leader && slices.Contains(sequencers, r.leader) && slices.Contains(sequencers, next.leader)
 }
 
 // A probe is one request for the head. If it reached the leader, so did the calls that went that way before it.
@@ -177,7 +190,7 @@ func (l *Link) watch(ctx context.Context) {
 		if l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() || target.Sending() {
 			unanswered = 0
 		}
-		if target.detour || target.Silent() || unanswered >= rpc.SilenceLimit {
+		if target.detour || target.Silent() || !l.relayed() && target.Silence() >= SearchAfter || unanswered >= rpc.SilenceLimit {
 			unanswered = 0
 			l.replace(target)
 		}

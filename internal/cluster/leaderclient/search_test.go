@@ -106,3 +106,22 @@ func TestASlowLeaderIsNotSentACallTwice(t *testing.T) {
 		t.Fatalf("the leader got %d copies", copies)
 	}
 }
+
+func TestOnlyAnotherSequencersAnswerProvesALeaderDeposed(t *testing.T) {
+	direct, detour := func(to string) *route { return &route{leader: to} }, func(to string) *route { return &route{leader: to, detour: true} }
+	for name, c := range map[string]struct {
+		former, next *route
+		deposed      bool
+	}{
+		"another leads":              {direct("s1"), direct("s2"), true},
+		"another leads, by a detour": {direct("s1"), detour("s2"), true},
+		"the same, by a detour":      {direct("s1"), detour("s1"), false},
+		"a follower may pass it on":  {detour("s1"), direct("s2"), false},
+		"a gateway answered":         {direct("s1"), direct("g1"), false},
+		"a gateway may pass it on":   {direct("g1"), direct("s2"), false},
+	} {
+		if c.former.isDeposed(c.next, []string{"s1", "s2", "s3"}) != c.deposed {
+			t.Errorf("%s: deposed is not %v", name, c.deposed)
+		}
+	}
+}

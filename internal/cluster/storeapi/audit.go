@@ -36,6 +36,7 @@ func AuditKind(space pb.Space, directory bool) pb.AuditRow_Kind {
 
 // Audited reports whether an audit from base to version covers a run's end. Runs that did not commit
 // may go on ending while the head stays at version, so those are left out.
-func Audited(end *pb.End, committed bool, base, version uint64) bool {
-	return end.Head > base && (end.Head < version || committed && end.Head == version)
+// An audit of what is recent also has the runs that failed at its base, which the audit up to there left out.
+func Audited(end *pb.End, committed bool, base, version uint64, recent bool) bool {
+	return (end.Head > base || recent && !committed && end.Head == base) && (end.Head < version || committed && end.Head == version)
 }

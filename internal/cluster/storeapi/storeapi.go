@@ -25,7 +25,8 @@ const (
 // FeedRest is the longest that a store leaves the log alone while no read needs it.
 const FeedRest = 50 * time.Millisecond
 
-var stores = []string{"store"}
+// copiers read a shard as it is stored: a peer to rebuild it, and a gateway for an archive.
+var copiers = []string{"store", "gateway"}
 
 // The calls. Their messages are documented in store.proto.
 var (
@@ -38,12 +39,14 @@ var (
 	History  = rpc.Method[pb.HistoryRequest, pb.HistoryReply]{ID: 37, Name: "store.history"}
 	Chunk    = rpc.Method[pb.ChunkRequest, pb.Chunk]{ID: 38, Name: "store.chunk"}
 	Stage    = rpc.Method[pb.StageRequest, pb.StageReply]{ID: 39, Name: "store.stage"}
-	Fetch    = rpc.Method[pb.Pieces, pb.Pieces]{ID: 40, Name: "store.fetch", From: stores}
-	Copy     = rpc.Method[pb.CopyRequest, pb.CopyReply]{ID: 41, Name: "store.copy", From: stores}
+	Fetch    = rpc.Method[pb.Pieces, pb.Pieces]{ID: 40, Name: "store.fetch", From: copiers}
+	Copy     = rpc.Method[pb.CopyRequest, pb.CopyReply]{ID: 41, Name: "store.copy", From: copiers}
 	Audit    = rpc.Method[pb.AuditRequest, pb.AuditReply]{ID: 42, Name: "store.audit", From: []string{"gateway"}}
 	State    = rpc.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
 	Ended    = rpc.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
 	Edits    = rpc.Method[pb.EditsRequest, pb.EditsReply]{ID: 45, Name: "store.edits"}
+	Blocks   = rpc.Method[pb.BlocksRequest, pb.BlocksReply]{ID: 47, Name: "store.blocks"}
+	Inline   = rpc.Method[pb.InlineRequest, pb.InlineReply]{ID: 220, Name: "store.inline", From: []string{"gateway"}}
 	Kept     = rpc.Method[pb.KeptRequest, pb.KeptReply]{ID: 58, Name: "store.kept"}
 	Scan     = rpc.Method[pb.ScanRequest, pb.ScanReply]{ID: 49, Name: "store.scan"}
 )

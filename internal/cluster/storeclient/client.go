@@ -1,7 +1,7 @@
 // Package storeclient is the client of the stores: it reads the workspace at any version, reads the history
 // and stages bodies. Every call tries the replicas in turn until one answers or its context ends.
 //
-// Entries, ends and byte slices that it returns are shared with its caches. Callers must not change them.
+// Entries, listings, ends and byte slices that it returns are shared with its caches. Callers must not change them.
 package storeclient
 
 import (
@@ -38,6 +38,8 @@ type Client struct {
 	files  *pathCache
 	blocks *shared[block, []byte]
 	ropes  *shared[string, *ropes]
+
+	excerptsAbove uint64
 }
 
 // New returns a client of the stores that config names. Its caches hold about cacheBytes.
@@ -52,6 +54,8 @@ func newClient(runtime tasks.Runtime, connect func(string) wire, config func() *
 		files:  newPathCache(runtime, pathBytes),
 		blocks: newShared[block, []byte](cacheBytes-pathBytes-ropeBytes, 4),
 		ropes:  newShared[string, *ropes](ropeBytes, 1),
+
+		excerptsAbove: excerptsAbove,
 	}
 }
 

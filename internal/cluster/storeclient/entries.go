@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -17,7 +18,14 @@ func (s Snapshot) Entries(ctx context.Context, dir, after string) iter.Seq2[*pb.
 
 // EntriesEver is like Entries, and also yields what has been removed: see pb.ListRequest.Removed.
 func (s Snapshot) EntriesEver(ctx context.Context, dir string) iter.Seq2[*pb.Entry, error] {
-	return s.entries(ctx, &pb.ListRequest{Prefix: dir, Removed: true})
+	return func(yield func(*pb.Entry, error) bool) {
+		err := s.listPages(ctx, dir, true, func(page []*pb.Entry) bool {
+			return !slices.ContainsFunc(page, func(entry *pb.Entry) bool { return !yield(entry, nil) })
+		})
+		if err != nil {
+			yield(nil, err)
+		}
+	}
 }
 
 // EntriesWithContent is like Entries, and small files come with their bytes. Unlike List, it caches none.
@@ -29,8 +37,8 @@ func (s Snapshot) entries(ctx context.Context, request *pb.ListRequest) iter.Seq
 	request.Space = pb.Space_PATHS
 	return paged(ctx, s.client, func(shards int) ([]*pb.Entry, bool, error) {
 		request.Shard = uint32(storeapi.ShardOf(pb.Space_CONTEXT, request.Prefix, shards)) // A directory's entries are placed by its whole name.
-		entries, err := s.nextPage(ctx, request)
-		return entries, len(request.Page) > 0, err
+		reply, err := s.nextPage(ctx, request)
+		return reply.GetEntries(), len(request.Page) > 0, err
 	})
 }
 
@@ -45,7 +53,7 @@ func collect(sequence iter.Seq2[*pb.Entry, error]) (entries []*pb.Entry, err err
 }
 
 // nextPage reads a page of a listing, and leaves the request ready for the next. At the end its Page is empty.
-func (s Snapshot) nextPage(ctx context.Context, request *pb.ListRequest) ([]*pb.Entry, error) {
+func (s Snapshot) nextPage(ctx context.Context, request *pb.ListRequest) (*pb.ListReply, error) {
 	request.Tenant, request.Version = s.Tenant, s.Version
 	if request.Space == pb.Space_PATHS {
 		request.ChangesAfter = s.client.files.changesAfter(s.client.Shards())
@@ -58,7 +66,7 @@ func (s Snapshot) nextPage(ctx context.Context, request *pb.ListRequest) ([]*pb.
 	})
 	s.client.files.apply(reply.GetChanges())
 	request.Page = reply.GetNextPage()
-	return reply.GetEntries(), err
+	return reply, err
 }
 
 // A keyCursor is one shard's part of a listing of keys.
@@ -76,11 +84,13 @@ func (s Snapshot) Keys(ctx context.Context, space pb.Space, prefix, after string
 		for shard := len(cursors); shard < shards; shard++ {
 			cursors = append(cursors, &keyCursor{request: &pb.ListRequest{Shard: uint32(shard), Space: space, Prefix: prefix, After: after, Content: values}})
 		}
-		err := s.client.runtime.Each(len(cursors), func(shard int) (err error) {
-			if c := cursors[shard]; len(c.entries) == 0 && !c.ended {
-				c.entries, err = s.nextPage(ctx, c.request)
-				c.ended = len(c.request.Page) == 0
+		err := s.client.runtime.Each(len(cursors), func(shard int) error {
+			c := cursors[shard]
+			if len(c.entries) > 0 || c.ended {
+				return nil
 			}
+			reply, err := s.nextPage(ctx, c.request)
+			c.entries, c.ended = reply.GetEntries(), len(c.request.Page) == 0
 			return err
 		})
 		if err != nil {

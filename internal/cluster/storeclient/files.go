@@ -16,6 +16,7 @@ type file struct {
 	body  pb.Body
 	// listing is not nil if this stands for the entries of the directory at path.
 	listing []*pb.Entry
+	removed bool // the listing has the names that were
 }
 
 // decode keeps encoded. If the content is left out, it makes it from the known version of the file, where it can.
@@ -52,8 +53,8 @@ func (f *file) complete() bool {
 
 // weight is about how much memory it takes.
 func (f *file) weight() int {
-	const overhead, listedBytes = 620, 400
-	return overhead + len(f.path) + len(f.entry.Content) + listedBytes*len(f.listing)
+	const overhead = 620
+	return overhead + len(f.path) + len(f.entry.Content) + storeapi.ListedBytes*len(f.listing)
 }
 
 // version is zero for a nil file.

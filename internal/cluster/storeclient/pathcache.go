@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -69,8 +70,8 @@ func (c *pathCache) holds(v *validity, version uint64) bool {
 }
 
 // find needs the mutex. Two names may have one tag.
-func (c *pathCache) find(tag uint32, path string, listing bool) *file {
-	f, _ := c.table.Get(uint64(tag))
+func (c *pathCache) find(key uint64, path string, listing bool) *file {
+	f, _ := c.table.Get(key)
 	if f == nil || string(f.path) != path || (f.listing != nil) != listing {
 		return nil
 	}
@@ -94,19 +95,8 @@ func (c *pathCache) entry(path string, version uint64, onlyCurrent bool) *pb.Ent
 	tag := storeapi.PathTag(path)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if f := c.find(tag, path, false); c.answers(f, version, onlyCurrent) {
+	if f := c.find(uint64(tag), path, false); c.answers(f, version, onlyCurrent) {
 		return &f.entry
-	}
-	return nil
-}
-
-// listing returns a directory's entries, or nil if they are not known.
-func (c *pathCache) listing(dir string, version uint64) []*pb.Entry {
-	tag := storeapi.ListingTag(dir)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if f := c.find(tag, dir, true); c.answers(f, version, false) {
-		return f.listing
 	}
 	return nil
 }
@@ -140,7 +130,7 @@ func (c *pathCache) recall(paths []wanted) {
 func (c *pathCache) keep(path string, f *file, version uint64) {
 	if f.path == nil {
 		f.path = append(f.short[:0], path...)
-		f.from = version
+		f.from = cmp.Or(f.from, version)
 		// A store may have forgotten when a path was removed.
 		if f.entry.Kind != pb.Entry_MISSING && f.entry.Version != 0 {
 			f.from = f.entry.Version
@@ -153,18 +143,19 @@ func (c *pathCache) keep(path string, f *file, version uint64) {
 	if f.listing != nil {
 		tag, space = storeapi.ListingTag(path), pb.Space_CONTEXT // a directory's entries are placed by its whole name
 	}
+	key := tableKey(tag, f.removed)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	old := c.find(tag, path, f.listing != nil)
+	old := c.find(key, path, f.listing != nil)
 	if old != nil && (old.through > version || c.isOpen(&old.validity) && c.holds(&old.validity, version)) {
 		return
 	}
 	f.through, f.open = version, false
-	if len(c.cursors) > 0 {
+	if len(c.cursors) > 0 && !f.removed {
 		f.shard = int32(storeapi.ShardOf(space, path, len(c.cursors)))
 		f.open = min(c.recent[tag%uint32(len(c.recent))], c.cursors[f.shard].through) <= version
 	}
-	c.table.Put(uint64(tag), f, uint32(f.weight()))
+	c.table.Put(key, f, uint32(f.weight()))
 }
 
 // keepAncestors caches that there are directories above a path which exists. Their entries have no version.

@@ -22,6 +22,7 @@ func NewSimulated(
 	connect := func(address string) wire { return wire{new(rpc.Client), dial(address)} }
 	c := newClient(runtime, connect, config, cacheBytes)
 	c.blocks = newShared[block, []byte](cacheBytes, 1) // no seed would decide which part evicts a page
+	c.excerptsAbove = 0                                // its files are all small
 	return c
 }
 

@@ -4,6 +4,7 @@ package upgrade
 import (
 	"fmt"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -17,6 +18,14 @@ const (
 // one, and no older program opens a node's folder. So a caller that has seen it once can rely on it, and may store
 // what the last release would drop.
 func Complete(config *pb.Config) bool { return Oldest(config.GetTrust()) >= This }
+
+// CheckRun fails if a run could reach a worker that would ignore some part of it.
+func CheckRun(config *pb.Config, spec *api.RunSpec) error {
+	if spec.Mend && !Complete(config) {
+		return fmt.Errorf("a run's mend has to wait until every node has 0.%d", This)
+	}
+	return nil
+}
 
 // Oldest returns the earliest release that may take part in a cluster.
 func Oldest(trust *pb.Trust) uint32 { return max(trust.GetOldestRelease(), Last) }

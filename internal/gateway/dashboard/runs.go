@@ -20,8 +20,9 @@ type runsPage struct {
 	Tenants               []*api.TenantStatus
 	States                []string
 
-	// KeepVersions is 0 unless older runs are left out.
+	// These are unset unless older runs are left out.
 	KeepVersions uint64
+	KeepAge      *api.KeepAge
 
 	Problem       string
 	QueuedOmitted bool
@@ -52,7 +53,8 @@ func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), 2*patience)
 	defer cancel()
 	runs, err := v.cluster.RunsPage(ctx, request)
-	if page.Tenants, page.KeepVersions = status.Tenants, status.KeepVersions; errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+	page.Tenants, page.KeepVersions, page.KeepAge = status.Tenants, status.KeepVersions, status.KeepAge
+	if errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 		page.Problem = problem(client.ErrUnavailable) // and the filters stay
 		return page, nil
 	} else if err != nil {

@@ -28,7 +28,8 @@ const (
 	commitBytes = 256 << 10
 	// Single runs go to a new campaign after this many batches or runs, so that those which have ended can be deleted.
 	singlesBatches, singlesRuns = 1024, 1 << 16
-	// gatherTime is the gap between the commits of a backlog that keeps growing. Each costs as much as several runs.
+	// gatherTime is the gap between the commits of a backlog that keeps growing. Each costs as much as several runs,
+	// unless all tenants make theirs at once.
 	gatherTime = time.Second
 )
 
@@ -345,10 +346,10 @@ func (t *scheduler) add(spec *api.RunSpec, unhurried bool) error {
 	}
 	t.mutex.Lock()
 	t.additions = append(t.additions, a)
-	rest := gatherTime - t.runtime.Since(t.addedAt)
+	growing := t.runtime.Since(t.addedAt) < gatherTime
 	t.mutex.Unlock()
-	if unhurried && rest > 0 {
-		t.runtime.Sleep(t.ctx, rest)
+	if unhurried && growing {
+		t.runtime.Sleep(t.ctx, t.runtime.ToMultiple(gatherTime))
 	}
 	if err := t.addThrough(a); err != nil {
 		return err

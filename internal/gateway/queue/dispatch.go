@@ -275,9 +275,9 @@ func (t *scheduler) settle(c *campaign, run schedule.Run, receipt *api.Receipt) 
 	}
 }
 
-// keepTicking moves the windows while there are open campaigns.
+// keepTicking moves the windows while there are open campaigns. All tenants share the beat, so their calls travel together.
 func (t *scheduler) keepTicking() {
-	for t.runtime.Sleep(t.ctx, schedule.TickInterval) {
+	for t.runtime.Sleep(t.ctx, t.runtime.ToMultiple(schedule.TickInterval)) {
 		waiting, idle := t.tick(t.runtime.Now())
 		t.confirm(waiting)
 		if idle {

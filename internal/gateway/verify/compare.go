@@ -67,7 +67,7 @@ func (v *verifier) compare(ctx context.Context, m *model, h holder) (found *diff
 	note := func(id rowID, format string, args ...any) {
 		found = first(found, differs(id.version, "%s on %s (shard %d) %s", id.subject, h.name, h.shard, fmt.Sprintf(format, args...)))
 	}
-	err = v.audit(ctx, h, v.head, func(row *pb.AuditRow) {
+	take := func(row *pb.AuditRow) {
 		id, span := rowID{subject{row.Kind, row.Name}, row.Version}, v.spanOf(row.Version)
 		digest := id.digest(row.Entry, row.Sha256)
 		sums[span] += digest
@@ -83,9 +83,11 @@ func (v *verifier) compare(ctx context.Context, m *model, h holder) (found *diff
 		case remembered && digest != want, now != nil && now.version == row.Version && !bytes.Equal(row.WholeSha256, now.wholeHash()):
 			note(id, "differs from the history")
 		}
-	})
-	if err != nil {
-		return found, err
+	}
+	for _, request := range m.requests(h.shard) {
+		if err := audit(ctx, h, request, take); err != nil {
+			return found, err
+		}
 	}
 	for id := range expected.rows {
 		if !seen[id] {
@@ -102,7 +104,7 @@ func (v *verifier) compare(ctx context.Context, m *model, h holder) (found *diff
 
 // vaguely returns a difference of which only the span is known.
 func (v *verifier) vaguely(span int, h holder) *difference {
-	version := uint64(0)
+	version := v.base
 	if span > 0 {
 		version = v.base + 1 + uint64(span-1)*((v.head-v.base)/(spans-1)+1)
 	}

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/delta"
@@ -24,13 +25,16 @@ type model struct {
 	version  uint64
 	shards   []shardModel
 	changed  map[keys.Key]uint64 // the last version that changed each key
-	children map[string]int      // how many files and directories each directory holds
+	children map[string]int      // how many files and directories each directory holds, or has gained since a proved base
+	batch    *api.Receipt        // the last, if more of its batch must follow
+	past     provedBase
+	note     string // what could not be checked
 }
 
 type shardModel struct {
 	states map[subject]*state
 	sums   [spans + 1]uint64
-	// The digests of the rows in the suspect span, and the runs that have their receipts there.
+	// The digests of the rows in the suspect span, and the runs that have their receipts there, or anywhere after a proved base.
 	rows     map[rowID]uint64
 	receipts map[string]bool
 }
@@ -66,6 +70,7 @@ func (s *state) wholeHash() []byte {
 
 func newModel(v *verifier) *model {
 	m := &model{verifier: v, version: v.base, changed: map[keys.Key]uint64{}, children: map[string]int{}}
+	m.past = provedBase{lookedBack: v.base, loggedAt: v.base, counted: map[string]int{}, exact: map[string]bool{}}
 	for range v.shards {
 		m.shards = append(m.shards, shardModel{states: map[subject]*state{}, rows: map[rowID]uint64{}, receipts: map[string]bool{}})
 	}
@@ -96,7 +101,7 @@ func (m *model) exists(kind pb.AuditRow_Kind, path string) bool {
 
 // loadBase starts the model from one replica of each shard, when the history before the base is gone.
 func (m *model) loadBase(ctx context.Context) error {
-	for shard := 0; shard < len(m.shards) && m.base > 0; shard++ {
+	for shard := 0; shard < len(m.shards) && m.base > 0 && !m.proved; shard++ {
 		rows, err := m.baseRows(ctx, uint32(shard))
 		if err != nil {
 			return err
@@ -119,7 +124,7 @@ func (m *model) baseRows(ctx context.Context, shard uint32) (rows []*pb.AuditRow
 	for _, h := range m.holders {
 		if h.shard == shard && err != nil && !errors.Is(err, storeapi.ErrCollected) {
 			rows = nil
-			err = m.audit(ctx, h, m.base, func(row *pb.AuditRow) { rows = append(rows, row) })
+			err = audit(ctx, h, &pb.AuditRequest{Shard: shard, Base: m.base, Version: m.base}, func(row *pb.AuditRow) { rows = append(rows, row) })
 			// Sound replicas must not be held against a damaged one. Comparing that one names its damage.
 			if i := slices.IndexFunc(rows, func(row *pb.AuditRow) bool { return row.Damage != "" }); err == nil && i >= 0 {
 				damaged, err = rows, errDamaged
@@ -237,11 +242,15 @@ func (s *state) buildOn(mutation *pb.Mutation) (sum []byte, misfit string) {
 
 // checkTree checks, around a path that has just changed, that a directory exists exactly while
 // something lies in it, and that no path is both a file and a directory.
-func (m *model) checkTree(path string) error {
+func (m *model) checkTree(ctx context.Context, path string) error {
 	for _, dir := range []string{path, keys.Parent(path)} {
 		exists := m.exists(pb.AuditRow_DIRECTORY, dir)
-		if dir != "" && exists != (m.children[dir] > 0) {
-			return differs(m.version, "directory %q holds %d names, and whether it exists is recorded as %t", dir, m.children[dir], exists)
+		names, err := m.namesIn(ctx, dir)
+		if err != nil {
+			return err
+		}
+		if dir != "" && exists != (names > 0) {
+			return differs(m.version, "directory %q holds %d names, and whether it exists is recorded as %t", dir, names, exists)
 		} else if exists && m.exists(pb.AuditRow_FILE, dir) {
 			return differs(m.version, "%q is both a file and a directory", dir)
 		}

@@ -2,8 +2,10 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"strconv"
 
 	"github.com/branchyard/branchyard/api"
@@ -18,23 +20,50 @@ import (
 func (m *model) replay(ctx context.Context) error {
 	var hasher hashchain.Hasher
 	var previous []byte
-	for end, err := range m.stores.At(tenant, m.head).History(ctx, m.base, true) {
+	for ends, err := range m.stretches(ctx) {
 		if err != nil {
 			return err
 		}
-		if storeapi.Audited(end, end.Commit != nil, m.base, m.head) {
-			if err := m.replayEnd(ctx, end, &hasher, previous); err != nil {
-				return err
+		for _, end := range ends {
+			if storeapi.Audited(end, end.Commit != nil, m.base, m.head, m.proved) {
+				if err := m.replayEnd(ctx, end, &hasher, previous); err != nil {
+					return err
+				}
+			} else if m.proved && end.Commit != nil && end.Receipt.CheckedVersion > m.base {
+				m.batch = end.Receipt
 			}
-		}
-		if end.Commit != nil {
-			previous = end.Commit.Hash
+			if end.Commit != nil {
+				previous = end.Commit.Hash
+			}
 		}
 	}
 	if m.version != m.head {
 		return differs(m.version+1, "the history has no such commit")
+	} else if m.batch != nil && !m.unfinished {
+		return differs(m.version, "run %q was checked at version %d, which has not landed", m.batch.Id, m.batch.CheckedVersion)
 	}
 	return nil
+}
+
+// stretches yields the history in parts, for each of which the model has recalled the names.
+func (m *model) stretches(ctx context.Context) iter.Seq2[[]*pb.End, error] {
+	return func(yield func([]*pb.End, error) bool) {
+		var ends []*pb.End
+		var mutations []*pb.Mutation
+		for end, err := range m.stores.At(tenant, m.head).History(ctx, m.base, true) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if ends, mutations = append(ends, end), append(mutations, end.Commit.GetMutations()...); len(ends)+len(mutations) >= askedNames {
+				if !yield(ends, m.recall(ctx, mutations)) {
+					return
+				}
+				ends, mutations = nil, nil
+			}
+		}
+		yield(ends, m.recall(ctx, mutations))
+	}
 }
 
 func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *hashchain.Hasher, previous []byte) error {
@@ -48,7 +77,7 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *hashchain.Ha
 	// A store keeps a run's last receipt, so the span of an earlier one becomes suspect.
 	if m.shards[home].receipts[run.name] {
 		return differs(end.Head, "run %q has a second receipt", run.name)
-	} else if m.spanOf(end.Head) == m.suspect {
+	} else if m.proved || m.spanOf(end.Head) == m.suspect {
 		m.shards[home].receipts[run.name] = true
 	}
 	record := subject{pb.AuditRow_HISTORY, strconv.FormatUint(end.Serial, 10)}
@@ -65,7 +94,10 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *hashchain.Ha
 		chunk, err := m.stores.Chunk(ctx, tenant, end, number)
 		if err != nil {
 			return err
+		} else if err := cmp.Or(m.recall(ctx, chunk.Mutations), m.lookBack(ctx, chunk.Head)); err != nil {
+			return err
 		}
+		m.past.loggedAt = min(m.past.loggedAt, chunk.Head)
 		for _, mutation := range chunk.Mutations {
 			key := keys.File
 			if mutation.Op > pb.Mutation_DELETE_FILE {
@@ -84,15 +116,40 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *hashchain.Ha
 	} else if commit.Fork >= commit.Version {
 		return differs(end.Head, "run %q forked at version %d, which is not before its commit", run.name, commit.Fork)
 	}
+	if len(commit.Reads) > 0 {
+		if err := m.lookBack(ctx, commit.Fork); err != nil {
+			return err
+		}
+	}
 	for _, key := range commit.Reads {
 		if version := m.changed[key]; version > commit.Fork {
 			return differs(end.Head, "run %q read %s at version %d, but version %d had changed it", run.name, m.describe(ctx, key, version), commit.Fork, version)
 		}
 	}
-	if err := m.checkSearches(ctx, run.name, commit); err != nil {
+	if err := m.followBatch(receipt); err != nil {
+		return err
+	} else if err := m.checkSearches(ctx, run.name, commit); err != nil {
 		return err
 	}
 	return m.commit(ctx, commit, append(mutations, commit.Mutations...))
+}
+
+// followBatch wants the runs that shared a check to be one tenant's, and to fill the versions up to the one that was checked.
+// What the check read is among the first one's reads.
+func (m *model) followBatch(receipt *api.Receipt) error {
+	open, checked := m.batch, receipt.CheckedVersion
+	switch {
+	case open != nil && (checked != open.CheckedVersion || receipt.CheckedBy != open.CheckedBy || receipt.Tenant != open.Tenant):
+		return differs(receipt.Version, "run %q landed within the batch of run %q", receipt.Id, open.CheckedBy)
+	case checked != 0 && checked < receipt.Version:
+		return differs(receipt.Version, "run %q was checked at version %d, which lacks its changes", receipt.Id, checked)
+	case checked != 0 && open == nil && receipt.CheckedBy != receipt.Id && (m.proved || m.version > m.base):
+		return differs(receipt.Version, "run %q landed apart from the batch of run %q", receipt.Id, receipt.CheckedBy)
+	}
+	if m.batch = nil; checked > receipt.Version {
+		m.batch = receipt
+	}
+	return nil
 }
 
 func (m *model) commit(ctx context.Context, commit *pb.Commit, mutations []*pb.Mutation) error {
@@ -107,13 +164,17 @@ func (m *model) commit(ctx context.Context, commit *pb.Commit, mutations []*pb.M
 		}
 	}
 	for _, mutation := range mutations {
-		if storeapi.SpaceOf(mutation) == pb.Space_PATHS && (mutation.Op != pb.Mutation_PUT_FILE || mutation.Creates) {
-			if err := m.checkTree(mutation.Key); err != nil {
+		if changesTree(mutation) {
+			if err := m.checkTree(ctx, mutation.Key); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func changesTree(mutation *pb.Mutation) bool {
+	return storeapi.SpaceOf(mutation) == pb.Space_PATHS && (mutation.Op != pb.Mutation_PUT_FILE || mutation.Creates)
 }
 
 // describe names a key by the mutation that changed it at version, since the history holds only its hash.

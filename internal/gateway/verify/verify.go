@@ -3,6 +3,20 @@
 // It replays the history into a model of its own, checking the hash chain and that each commit's reads were
 // current. Then it has every replica read all that it holds from its disk, old versions too, and compares.
 // It shares no code with the validator or with the stores' way of applying the log.
+//
+// It names the earliest version at which one of these fails:
+//
+//   - Versions are dense, each commit's hash follows from the one before, and no run has two receipts.
+//   - No key that a commit read changed between its fork and its commit, nor any path of an import after its chunk.
+//   - Each search gives, at the version before its commit, the result that the agent was given.
+//   - Each mutation fits: an edit applies to the file's previous version and a delta to its base, a received message
+//     exists, and a directory exists exactly while something lies in it.
+//   - Every replica holds exactly the rows that the replay gives, for every version. One that is down is named in a
+//     note.
+//
+// With a horizon, the replay starts from one replica's state there. Its versions are held against retain, and the last
+// for 10 s more. It does not judge again whether two merged edits collided, nor the entries in which an equal change by
+// another run would have merged.
 package verify
 
 import (
@@ -66,9 +80,7 @@ type holder struct {
 	wire  *rpc.Client
 }
 
-// Run verifies the history up to version head. A difference is in the report. An error means that it could not tell.
-func Run(ctx context.Context, stores *storeclient.Client, peers *rpc.Pool, config *pb.Config, head uint64) (*api.VerifyReport, error) {
-	var holders []holder
+func holdersOf(peers *rpc.Pool, config *pb.Config) (holders []holder) {
 	for number, shard := range config.Shards {
 		for _, node := range config.Nodes {
 			if slices.Contains(shard.Replicas, node.Name) {
@@ -76,6 +88,12 @@ func Run(ctx context.Context, stores *storeclient.Client, peers *rpc.Pool, confi
 			}
 		}
 	}
+	return holders
+}
+
+// Run verifies the history up to version head. A difference is in the report. An error means that it could not tell.
+func Run(ctx context.Context, stores *storeclient.Client, peers *rpc.Pool, config *pb.Config, head uint64) (*api.VerifyReport, error) {
+	holders := holdersOf(peers, config)
 	for base, tries := uint64(0), 0; ; tries++ {
 		v := &verifier{stores: stores, holders: holders, shards: len(config.Shards), base: base, head: head, suspect: -1}
 		report, err := v.run(ctx)
@@ -107,6 +125,8 @@ type verifier struct {
 	shards     int
 	base, head uint64
 	suspect    int // the span whose rows are remembered, or -1
+	// proved says that the state at base was proved before, and unfinished that another verifier will go on from head.
+	proved, unfinished bool
 }
 
 func (v *verifier) run(ctx context.Context) (*api.VerifyReport, error) {
@@ -117,7 +137,9 @@ func (v *verifier) run(ctx context.Context) (*api.VerifyReport, error) {
 		err = m.replay(ctx)
 	}
 	report.Commits = m.version - v.base
-	if v.base > 0 {
+	if m.note != "" {
+		report.Notes = append(report.Notes, m.note)
+	} else if v.base > 0 && !v.proved {
 		report.Notes = append(report.Notes, fmt.Sprintf("the history before version %d is not kept, so replicas were only compared with each other there", v.base))
 	}
 	if err == nil {
@@ -189,9 +211,8 @@ func (v *verifier) compareAll(ctx context.Context, m *model, report *api.VerifyR
 	return nil
 }
 
-// audit yields a replica's rows, as they stood at base and changed up to version. It waits for one that is catching up.
-func (v *verifier) audit(ctx context.Context, h holder, version uint64, yield func(*pb.AuditRow)) error {
-	request := &pb.AuditRequest{Shard: h.shard, Base: v.base, Version: version}
+// audit yields the rows that a request asks a replica for. It waits for one that is catching up.
+func audit(ctx context.Context, h holder, request *pb.AuditRequest, yield func(*pb.AuditRow)) error {
 	for moved, index := time.Now(), uint64(0); ; {
 		reply, err := storeapi.Audit.Call(ctx, h.wire, request)
 		if err == nil {
@@ -205,7 +226,7 @@ func (v *verifier) audit(ctx context.Context, h holder, version uint64, yield fu
 		} else if final := storeapi.Final(err); final != nil || errors.Is(err, rpc.ErrUnreachable) {
 			return cmp.Or(final, err)
 		}
-		if state, _ := storeapi.State.Call(ctx, h.wire, &pb.StateRequest{Shard: h.shard}); state.GetIndex() > index && state.GetVersion() < version {
+		if state, _ := storeapi.State.Call(ctx, h.wire, &pb.StateRequest{Shard: h.shard}); state.GetIndex() > index && state.GetVersion() < request.Version {
 			moved, index = time.Now(), state.Index
 		} else if time.Since(moved) > patience {
 			return err

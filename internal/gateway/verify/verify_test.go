@@ -41,6 +41,9 @@ func TestPlantedDifferencesAreNamed(t *testing.T) {
 		{"edit of an old version", everywhere, 4, func(end *pb.End) { end.Commit.Mutations[0].Edit.BaseVersion = 2 }, true, "edits another version"},
 		{"message from nowhere", everywhere, 4, add(&pb.Mutation{Op: pb.Mutation_RECEIVE, Key: "m", Amount: 1}), true, "receives messages that are not in"},
 		{"file in no directory", everywhere, 4, add(&pb.Mutation{Key: "d/f", Creates: true, Body: &pb.Body{}}), true, `directory "d" holds 1 names`},
+		{"directory with a file", everywhere, 4, add(&pb.Mutation{Op: pb.Mutation_ADD_DIR, Key: "hot"}), true, `directory "hot" holds 0 names`},
+		{"part of a batch", everywhere, 4, func(end *pb.End) { end.Receipt.CheckedVersion, end.Receipt.CheckedBy = 5, "run-4" }, true, "has not landed"},
+		{"end of a batch", everywhere, 4, func(end *pb.End) { end.Receipt.CheckedVersion, end.Receipt.CheckedBy = 4, "run-3" }, true, "apart from the batch"},
 		{"second receipt", everywhere, 4, func(end *pb.End) { end.Receipt.Id = "run-1" }, true, "has a second receipt"},
 	}
 	for _, test := range cases {
@@ -74,6 +77,12 @@ func TestPlantedDifferencesAreNamed(t *testing.T) {
 			}
 			if report.Ok || !strings.HasPrefix(report.Problem, fmt.Sprintf("version %d: ", test.version)) || !strings.Contains(report.Problem, test.want) {
 				t.Fatalf("the report is %v", report)
+			}
+			for proved := range test.version {
+				report, err := verify.Since(c.Context, c.Client, c.Peers, c.Config(), proved, c.Log.Head())
+				if err != nil || report.Ok || !strings.HasPrefix(report.Problem, fmt.Sprintf("version %d: ", test.version)) || !strings.Contains(report.Problem, test.want) {
+					t.Errorf("since %d, the report is %v, and the error %v", proved, report, err)
+				}
 			}
 		})
 	}

@@ -8,8 +8,10 @@ import (
 	"path"
 
 	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/filecall"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/gitshim"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/gotool"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
 )
@@ -22,6 +24,10 @@ func init() {
 		os.Exit(gitshim.Main(program, os.Args[1:]))
 	case len(os.Args) == 5 && os.Args[1] == filecall.Command:
 		os.Exit(filecall.Main(os.Args[1:]))
+	case len(os.Args) > 2 && os.Args[1] == confine.GoStandInVerb:
+		os.Exit(gotool.StandIn(os.Args[3:]))
+	case len(os.Args) > 2 && os.Args[1] == gotool.Verb:
+		os.Exit(gotool.Main(os.Args[2:]))
 	case len(os.Args) == 2 && os.Args[1] == supervisor.Command:
 		os.Exit(supervisor.Main())
 	}

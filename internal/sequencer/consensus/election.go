@@ -9,11 +9,13 @@ import (
 // Raft's own election timer draws from a global source, so only a leader's Raft is ticked, and
 // followers keep time here. A follower that has not heard from its leader for leaseTicks is willing to
 // vote. A little later it asks for votes. An election therefore needs a majority to have missed six
-// heartbeats, and a busy node that merely falls behind cannot start one by itself.
+// heartbeats, and a busy node that merely falls behind cannot start one by itself. Only a leader whose process has ended is given up sooner.
 const (
 	heartbeatTicks   = 5
+	lateTicks        = 2 * heartbeatTicks
 	leaseTicks       = 30
 	campaignTicks    = 35
+	turnTicks        = 4
 	jitterTicks      = 20
 	retryTicks       = 10
 	quorumCheckTicks = 100
@@ -51,7 +53,24 @@ func (n *Node) QuietTicks() int {
 	case n.role == raft.StateLeader:
 		return heartbeatTicks - n.election.ledTicks%heartbeatTicks
 	}
-	return max(1, n.election.heardAt+2*heartbeatTicks-n.ticks)
+	return max(1, n.election.heardAt+lateTicks-n.ticks)
+}
+
+// LateLeader returns the address of the node's leader if that has missed two heartbeats, and otherwise "".
+func (n *Node) LateLeader() string {
+	if n.role == raft.StateLeader || n.ticks-n.election.heardAt < lateTicks {
+		return ""
+	}
+	return n.LeaderAddress()
+}
+
+// NoteGone says that no process listens at an address. If that is a late leader's, the rest of its lease is not waited for.
+// A mistake costs no more than a request for votes, which those who hear the leader refuse.
+func (n *Node) NoteGone(address string) {
+	if left := n.election.heardAt + leaseTicks - n.ticks; left > 0 && address != "" && address == n.LateLeader() {
+		n.election.heardAt -= left
+		n.election.campaignAt -= left
+	}
 }
 
 func (n *Node) mayCampaign() bool {
@@ -61,6 +80,17 @@ func (n *Node) mayCampaign() bool {
 
 // SetPrepared says whether the owner could serve soon if the node were elected. If not, the node only votes.
 func (n *Node) SetPrepared(prepared bool) { n.election.unprepared = !prepared }
+
+// placeAfter counts the voters whose turn to succeed a leader comes before this node's. The first try goes by turns, since
+// with random waits everyone may draw a long one.
+func (n *Node) placeAfter(leader uint64) (place int) {
+	for _, member := range n.Membership().GetMembers() {
+		if member.Name < n.Self.Name && !member.Learner && raftID(member.Name) != leader {
+			place++
+		}
+	}
+	return place
+}
 
 // postponeCampaign waits a random time, and longer after each term that elected nobody.
 func (n *Node) postponeCampaign(ticks int) {
@@ -74,7 +104,7 @@ func (n *Node) noteContact(message *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() == n.term() {
 			n.election.heardAt, n.election.leaderTerm, n.rejoin.holdOutUntil = n.ticks, message.GetTerm(), 0
-			n.postponeCampaign(campaignTicks)
+			n.election.campaignAt = n.ticks + campaignTicks + turnTicks*n.placeAfter(message.GetFrom())
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		n.peer(message.GetFrom()).answeredAt = n.ticks

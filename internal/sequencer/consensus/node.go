@@ -1,9 +1,3 @@
-// Package consensus keeps one replicated log with etcd's Raft library, and adds what that library
-// leaves out: storage, election timing that replays from a seed, membership by name, and a rule
-// that makes it safe for a voter to come back with an old or empty disk (rejoin.go).
-//
-// A Node has no goroutine, clock or socket. Its owner calls it from one thread: Receive and Tick
-// as things happen, and Advance after each run of those.
 package consensus
 
 import (
@@ -84,11 +78,16 @@ type Node struct {
 
 // Bootstrap gives an empty log its first snapshot. Every founding member must pass the same members and state.
 func Bootstrap(log *wal.Log, members []*pb.Member, state io.WriterTo) error {
-	head := &pb.SnapshotHead{Index: GenesisIndex, Term: 1, Membership: newMembership(GenesisIndex, members)}
+	return BootstrapAt(log, GenesisIndex, members, state)
+}
+
+// BootstrapAt is Bootstrap for a state that stands for the entries up to an index.
+func BootstrapAt(log *wal.Log, index uint64, members []*pb.Member, state io.WriterTo) error {
+	head := &pb.SnapshotHead{Index: index, Term: 1, Membership: newMembership(index, members)}
 	if err := log.WriteSnapshot(head, state); err != nil {
 		return err
 	}
-	return log.Save(wal.Update{Base: head, State: wal.HardState{Term: max(1, log.State().Term), Commit: GenesisIndex}})
+	return log.Save(wal.Update{Base: head, State: wal.HardState{Term: max(1, log.State().Term), Commit: index}})
 }
 
 // GenesisIndex is the index of the first snapshot. No entry has it.
@@ -226,7 +225,7 @@ func (n *Node) CanPropose() bool {
 	return n.role == raft.StateLeader && n.raft.BasicStatus().LeadTransferee == raft.None && n.disk.unsaved < maxUnsavedBytes
 }
 
-// Propose appends an entry after Last.
+// Propose appends a copy of an entry after Last.
 func (n *Node) Propose(data []byte) {
 	if err := n.raft.Propose(data); err != nil {
 		panic("consensus: Propose without CanPropose: " + err.Error())

@@ -25,6 +25,48 @@ func TestFailoverTakesUnderASecond(t *testing.T) {
 	}
 	slices.Sort(gaps)
 	t.Logf("median %v, worst %v", gaps[len(gaps)/2], gaps[len(gaps)-1])
+	if gaps[len(gaps)-1] > (campaignTicks+3*turnTicks)*TickInterval {
+		t.Error("voters did not stand in turn:", gaps)
+	}
+}
+
+// runTelling lets time pass, while some members are told at each tick that nothing listens at an address.
+func (c *cluster) runTelling(length time.Duration, address string, told ...*member) {
+	for range length / TickInterval {
+		c.Run(TickInterval)
+		for _, m := range told {
+			m.node.NoteGone(address)
+		}
+	}
+}
+
+func TestALeaderWhoseProcessHasEndedIsReplacedWithinItsLease(t *testing.T) {
+	var gaps []time.Duration
+	for seed := range uint64(50) {
+		c := newCluster(t, seed, 3+2*int(seed%2))
+		c.awaitCommits()
+		old, followers, start, terms := c.leader(), c.followers(), c.Elapsed(), len(c.leaders)
+		for old.Kill(); len(c.leaders) == terms && c.Elapsed()-start < time.Second; {
+			c.runTelling(TickInterval, old.Name, followers...)
+		}
+		gaps = append(gaps, c.Elapsed()-start)
+	}
+	if slices.Sort(gaps); gaps[len(gaps)/2] >= leaseTicks*TickInterval || gaps[len(gaps)-1] >= time.Second {
+		t.Error("the elections took", gaps)
+	}
+}
+
+func TestALeaderThatIsWronglySaidToBeGoneStays(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	leader, followers, terms := c.leader(), c.followers(), len(c.leaders)
+	c.runTelling(2*time.Second, leader.Name, followers...)
+	c.Network.Cut(leader.Machine, followers[0].Machine)
+	c.runTelling(2*time.Second, leader.Name, followers...)
+	c.Network.Heal()
+	if c.awaitCommits(); len(c.leaders) != terms {
+		c.fatalf("there was an election")
+	}
 }
 
 func TestAFollowerThatPausesOrRestartsCausesNoElection(t *testing.T) {
@@ -401,4 +443,18 @@ func TestARestartedVoterTellsACandidateOfItsTerm(t *testing.T) {
 	c.await("it to rejoin", time.Second, func() bool { return restarted.node.rejoin.informed })
 	candidate.Kill()
 	c.awaitCommits()
+}
+
+// The sequencer uses an entry's buffer again, and counts on the Raft library for the copy.
+func TestAProposalIsCopied(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	leader, data := c.leader().node, []byte("proposed")
+	leader.Propose(data)
+	index := leader.Last()
+	clear(data)
+	c.await("the entry to commit", time.Second, func() bool { return leader.Applied() >= index })
+	if entries, err := leader.Log.Entries(index, index, 0); err != nil || string(entries[0].Data) != "proposed" {
+		c.fatalf("the log has %v: %v", entries, err)
+	}
 }

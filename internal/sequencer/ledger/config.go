@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -35,7 +36,7 @@ func (s *State) nextConfig() *pb.Config {
 func shallowCopy(c *pb.Config) *pb.Config {
 	return &pb.Config{
 		Epoch: c.Epoch, Nodes: c.Nodes, Shards: c.Shards, Tenants: c.Tenants,
-		Policy: c.Policy, PolicyVersion: c.PolicyVersion, KeepVersions: c.KeepVersions,
+		Policy: c.Policy, PolicyVersion: c.PolicyVersion, KeepVersions: c.KeepVersions, KeepSeconds: c.KeepSeconds,
 		Trust: c.Trust, JoinKeys: c.JoinKeys, Images: c.Images, OmittedWorkers: c.OmittedWorkers,
 	}
 }
@@ -56,6 +57,9 @@ func (s *State) setConfig(config *pb.Config) {
 }
 
 func (s *State) applyReconfigured(change *pb.Reconfigured) {
+	if upgrade.Complete(s.config) { // or a node of the last release would have another state
+		s.rememberReplaced(change)
+	}
 	config := s.nextConfig()
 	if change.SetNode != nil {
 		config.Nodes = withNamed(config.Nodes, change.SetNode)
@@ -82,7 +86,7 @@ func (s *State) applyReconfigured(change *pb.Reconfigured) {
 		config.Images = withImage(config.Images, change.SetImage)
 	}
 	if change.KeepVersions != nil {
-		config.KeepVersions = *change.KeepVersions
+		config.KeepVersions, config.KeepSeconds = *change.KeepVersions, change.KeepSeconds
 	}
 	for name, bytes := range change.CommittedBytes {
 		s.tenants[name].bytes = max(s.tenants[name].bytes, bytes)

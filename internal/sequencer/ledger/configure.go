@@ -44,8 +44,8 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 		err = l.changeTrust(change.Trust)
 	case len(change.CommittedBytes) > 0:
 		err = l.raiseCommittedBytes(change.CommittedBytes)
-	case change.KeepVersions != nil && *change.KeepVersions != l.state.config.KeepVersions:
-		l.reconfigure(&pb.Reconfigured{KeepVersions: change.KeepVersions})
+	case change.KeepVersions != nil:
+		err = l.setRetention(*change.KeepVersions, change.KeepSeconds)
 	}
 	response := &pb.Response{Config: l.state.config}
 	if err != nil {
@@ -87,6 +87,12 @@ func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
 		return fmt.Errorf("a cluster may have at most %d tenants", maxTenants)
 	case len(next.CheckSetup) > 0 && !upgrade.Complete(l.state.config):
 		return errors.New("some nodes have an older version, which would run checks without their set-up: upgrade or remove them first")
+	case next.CheckBatch > 1 && !upgrade.Complete(l.state.config):
+		return errors.New("some nodes have an older version, which knows no batches: upgrade or remove them first")
+	case len(next.HiddenKeys) > 0 && !upgrade.Complete(l.state.config):
+		return errors.New("some nodes have an older version, which knows no hidden keys: upgrade or remove them first")
+	case next.CheckBatch > limits.CheckBatch:
+		return fmt.Errorf("at most %d runs may share a check", limits.CheckBatch)
 	}
 	if _, err := image.Find(l.state.config.Images, next.Image, next.Name); next.Image != "" && err != nil {
 		return err

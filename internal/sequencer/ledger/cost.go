@@ -17,12 +17,12 @@ func work(request *pb.Request) uint64 {
 	switch call := request.Call.(type) {
 	case *pb.Request_Submit:
 		commit := call.Submit.GetCommit()
-		return cost.Work(len(commit.GetReads())+len(call.Submit.GetSearched().GetScope()), commit.GetMutations()) + uint64(searchBytes(commit))/cost.BytesPerWork
+		return cost.Work(len(commit.GetReads())+len(call.Submit.GetShared().GetSeen().GetReads())+len(call.Submit.GetSearched().GetScope()), commit.GetMutations()) + uint64(searchBytes(commit))/cost.BytesPerWork
 	case *pb.Request_AddChunk:
 		return cost.Work(0, call.AddChunk.GetMutations())
 	case *pb.Request_Check:
 		turn := call.Check.GetTurn()
-		return callWork + uint64(len(call.Check.GetKeys())+len(turn.GetReads())+callWork*len(turn.GetChanges())) + uint64(turn.GetCargo().SizeVT())/cost.BytesPerWork
+		return callWork + uint64(len(call.Check.GetKeys())+len(turn.GetReads())+callWork*len(turn.GetChanges())) + uint64(turn.GetCargo().SizeVT()+turn.GetOffer().SizeVT())/cost.BytesPerWork
 	case *pb.Request_Reserve:
 		return callWork + uint64(footprintSize(call.Reserve.GetWanted())+len(call.Reserve.GetServed()))
 	case *pb.Request_Retry:

@@ -18,7 +18,9 @@ const dirRecordBytes = 8
 // A dirPlan works out which directories a commit would add and remove. It takes the commit's gains one at a time, in any
 // order. If a directory's count in the table changes meanwhile, adding a gain of 0 there makes the plan true again.
 type dirPlan struct {
-	table   *dirTable
+	table *dirTable
+	// under has the gains of commits that are to come first, and that the table lacks.
+	under   map[string]int64
 	changes []*dirChange
 	byDir   map[string]*dirChange
 	// The first so many changes may rest on old counts.
@@ -62,7 +64,7 @@ func (p *dirPlan) add(dir string, gain int64) {
 			p.byDir[dir], p.changes = c, append(p.changes, c)
 		}
 		c.gain += gain
-		before := p.table.count(dir)
+		before := p.table.count(dir) + p.under[dir]
 		after := before + c.gain
 		flip := exists(after) - exists(before)
 		switch {
@@ -162,10 +164,11 @@ func (p *dirPlan) addGain(m *pb.Mutation, sign int64) {
 }
 
 func (p *dirPlan) countAfter(dir string) int64 {
+	count := p.table.count(dir) + p.under[dir]
 	if c := p.byDir[dir]; c != nil {
-		return p.table.count(dir) + c.gain
+		return count + c.gain
 	}
-	return p.table.count(dir)
+	return count
 }
 
 func fileAndDir(path string) error {

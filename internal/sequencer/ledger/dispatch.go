@@ -36,6 +36,10 @@ func (l *Leader) decide(c *call) {
 		l.answer(c, l.inspect(kind.Inspect))
 	case *pb.Request_Configure:
 		l.answer(c, l.configure(kind.Configure))
+	case *pb.Request_Archive:
+		l.answer(c, l.archive(kind.Archive))
+	case *pb.Request_Exports:
+		l.answer(c, l.exports(c.request.Tenant, kind.Exports))
 	default:
 		l.answer(c, invalid(errors.New("the request has no call that this sequencer knows")))
 	}
@@ -88,7 +92,9 @@ func (l *Leader) decideForAttempt(c *call) {
 func (l *Leader) try(r *run, c *call) *pb.Response {
 	switch kind := c.request.Call.(type) {
 	case *pb.Request_Submit:
-		r.finished = true
+		if r.finished = true; kind.Submit.Shared != nil {
+			return l.submitBatch(r, kind.Submit, c)
+		}
 		return l.submit(r, kind.Submit, c)
 	case *pb.Request_Reserve:
 		return l.scheduler.extend(r, kind.Reserve, &c.asks)

@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/branchyard/branchyard/internal/workspace/pb"
+import (
+	"sync"
+
+	"github.com/branchyard/branchyard/internal/base/slab"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
 
 // A draft is what a leader has decided since its last batch.
 type draft struct {
@@ -12,9 +17,22 @@ type draft struct {
 	slabs    slabs
 }
 
+// slabs has the messages that nearly every run needs. They end with their batch, so the ledger must keep none.
+type slabs struct {
+	responses     slab.Slab[pb.Response]
+	starts        slab.Slab[pb.Start]
+	records       slab.Slab[pb.Record]
+	acceptedKinds slab.Slab[pb.Record_Accepted]
+	endKinds      slab.Slab[pb.Record_End]
+	ends          slab.Slab[pb.End]
+}
+
+// spareDrafts are empty, and have the memory of batches that were delivered.
+var spareDrafts = sync.Pool{New: func() any { return new(draft) }}
+
 // record adds an empty record, for a caller that has applied it.
 func (d *draft) record() *pb.Record {
-	record := d.slabs.records.next()
+	record := d.slabs.records.Next()
 	d.records = append(d.records, record)
 	return record
 }
@@ -29,32 +47,33 @@ func (d *draft) finish(s *State, stamp uint64) *Decided {
 		}
 		s.closeBatch(stamp)
 	}
-	decided.index = s.index
-	*d = draft{records: another(d.records), replies: another(d.replies), unsealed: another(d.unsealed), slabs: d.slabs}
+	decided.index, decided.draft = s.index, spareDrafts.Get().(*draft)
+	*d, *decided.draft = *decided.draft, *d
 	return decided
 }
 
-// another returns an empty list for the next batch, which is likely to be about as long.
-func another[T any](list []T) []T { return make([]T, 0, len(list)*5/4) }
-
-// A slab allocates many values at once. One that is kept keeps them all, so it is for those that end with their batch.
-type slab[T any] struct{ rest []T }
-
-func (s *slab[T]) next() *T {
-	if len(s.rest) == 0 {
-		s.rest = make([]T, 64)
+// Deliver sends the replies, and then frees them and the batch for reuse. So each Reply.To must encode or copy its response.
+// Any thread may call it, once.
+func (d *Decided) Deliver() {
+	for _, reply := range d.Replies {
+		reply.To(reply.Response)
 	}
-	next := &s.rest[0]
-	s.rest = s.rest[1:]
-	return next
+	if spent := d.draft; spent != nil {
+		*d = Decided{}
+		spent.empty()
+		spareDrafts.Put(spent)
+	}
 }
 
-// slabs has the messages that nearly every run needs.
-type slabs struct {
-	responses     slab[pb.Response]
-	starts        slab[pb.Start]
-	records       slab[pb.Record]
-	acceptedKinds slab[pb.Record_Accepted]
-	endKinds      slab[pb.Record_End]
-	ends          slab[pb.End]
+func (d *draft) empty() {
+	s := &d.slabs
+	for _, part := range []interface{ Reuse() }{&s.responses, &s.starts, &s.records, &s.acceptedKinds, &s.endKinds, &s.ends} {
+		part.Reuse()
+	}
+	*d = draft{records: emptied(d.records), replies: emptied(d.replies), unsealed: emptied(d.unsealed), slabs: d.slabs}
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
 }

@@ -233,6 +233,9 @@ func (a *agent) call(request *pb.Request) *answer {
 
 func (a *agent) submitAll(submit *pb.Submit) *answer {
 	submit.Commit.Fork = a.fork
+	if demands := a.beats[0].Demands; submit.Receipt == nil && len(demands) > 0 && demands[0].WaitingRuns > 0 {
+		submit.Receipt = &api.Receipt{WaitedUs: promptUs}
+	}
 	return a.call(&pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 }
 

@@ -40,7 +40,7 @@ func (s *State) holdForQueue(hold *pb.QueueHold) {
 // advanceHorizon gives up the history that the cluster need not retain, and that no run, kept change or export reads.
 func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 	s := l.state
-	keep := s.config.KeepVersions
+	keep := l.nodes.versionsToKeep(marks, l.now)
 	if !l.nodes.workersKnowOfRetain() || keep >= s.head {
 		l.nodes.pins.unpinned = 0
 		return
@@ -54,7 +54,7 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 	for _, hold := range marks.QueueHolds {
 		horizon = l.nodes.pins.retainFrom(hold.GetVersion())
 	}
-	if marks.OldestPin != nil {
+	if horizon = l.holdForArchives(marks, horizon); marks.OldestPin != nil {
 		horizon = min(horizon, *marks.OldestPin)
 	}
 	marks.Horizon = max(marks.Horizon, horizon)

@@ -148,6 +148,8 @@ func (nm *nodeManager) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	if node.Role == roleWorker {
 		response.Workloads = nm.workloads.hear(beat.Demands, s.tenants, nm.clock)
 	}
+	// What is counted is dropped, or each step of shares and each collection would look through it all.
+	beat.Use, beat.Demands = nil, slices.DeleteFunc(beat.Demands, func(d *pb.Demand) bool { return d.GetWaitingRuns() == 0 })
 	if beat.ConfigEpoch < s.config.Epoch {
 		nm.sendConfig(beat, response)
 	}

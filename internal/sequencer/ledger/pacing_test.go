@@ -12,12 +12,16 @@ import (
 // slowRuns has a tenant with a backlog land a few runs a second that each last for seconds, and returns more that are ready to commit.
 func slowRuns(t *testing.T, options Options, perSecond int) (c *cluster, ready []*agent) {
 	c = newCluster(t, options)
+	c.setTenant(&api.Tenant{Name: "rival"})
 	c.queue(api.DefaultTenant, 1000)
 	const length = 4
 	for i := range 30 * perSecond {
 		if ready = append(ready, c.start(fmt.Sprint("r", i))); len(ready) > length*perSecond {
 			ready[0].submit(nil)
 			ready = ready[1:]
+		}
+		if i%(8*perSecond) == 0 {
+			c.startAs("rival", fmt.Sprint("rival", i)).submit(nil).commits()
 		}
 		c.pass(time.Second / time.Duration(perSecond))
 	}
@@ -56,6 +60,15 @@ func TestACommitIsHeldOnlySoLong(t *testing.T) {
 func TestWhatIsNeverHeld(t *testing.T) {
 	_, ready := slowRuns(t, Options{}, 2)
 	ready[0].holding(nil, files("awaited")).submit(nil, create("awaited")).commits()
+	ready[1].submitAll(&pb.Submit{Commit: &pb.Commit{}, Receipt: &api.Receipt{WaitedUs: promptUs - 1}}).commits()
+	ready[2].submitAll(&pb.Submit{Commit: &pb.Commit{}, Receipt: &api.Receipt{WaitedUs: promptUs}}).is(pb.Response_WAITING)
+	drained, ready := slowRuns(t, Options{}, 2)
+	drained.queue(api.DefaultTenant, 0)
+	drained.pass(time.Second)
+	ready[0].submitAll(&pb.Submit{Commit: &pb.Commit{}, Receipt: &api.Receipt{WaitedUs: promptUs}}).commits()
+	alone, ready := slowRuns(t, Options{}, 2)
+	alone.pass(2 * longestHold)
+	ready[0].submit(nil).commits()
 	for options, perSecond := range map[Options]int{{FirstComeFirstServed: true}: 2, {}: 25} {
 		_, ready = slowRuns(t, options, perSecond)
 		for _, a := range ready {

@@ -17,6 +17,7 @@ type pins struct {
 	// unpinned is where the horizon could be without them.
 	unpinned uint64
 	retain   *notice
+	aging    aging
 
 	// Pins hold nothing below floor, which is where the horizon could have been at least limits.MaxTimeout ago.
 	floor, nextFloor uint64

@@ -18,6 +18,7 @@ type Decided struct {
 
 	index   uint64 // of the batch, or else of the last before it
 	commits []unsealed
+	draft   *draft // owns the memory of the rest
 }
 
 // An unsealed commit lacks its hash.

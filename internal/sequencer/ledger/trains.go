@@ -12,7 +12,7 @@ import (
 // idleTrain is how long a train with no runs keeps what it knows of its tenant's checks.
 const idleTrain = 24 * time.Hour
 
-// trains has each tenant's train, and the calls that wait for a turn. No commit's validity depends on it.
+// trains has each tenant's train, and the calls that wait for a turn. No commit's validity depends on the plan.
 type trains struct {
 	*term
 	all     []*tenantTrain // in a fixed order
@@ -20,6 +20,8 @@ type trains struct {
 	waiting map[uint64]*call // by serial
 	held    []*call          // those calls, soonest due first
 	holders []uint64         // the waiters that have reservations
+	// landing is set while a batch does, so that nobody is sent a version within it.
+	landing bool
 }
 
 // The operator's runs have a train of their own, since the tenant does not see them.
@@ -30,8 +32,9 @@ type trainOwner struct {
 
 type tenantTrain struct {
 	train.Train
-	owner trainOwner
-	heard time.Duration
+	owner    trainOwner
+	heard    time.Duration
+	standing offerBook
 }
 
 func newTrains(t *term) *trains {
@@ -50,16 +53,22 @@ func (ts *trains) hear(r *run, c *call, turn *pb.Turn) {
 	t := ts.of(r)
 	if t == nil {
 		t = &tenantTrain{owner: trainOwner{r.Tenant, r.Operators}}
+		t.Try = func(under []*pb.Cargo) func(uint64) bool { return ts.newTrial(t).assume(under).accepts }
 		ts.all, ts.byOwner[t.owner] = append(ts.all, t), t
 	}
 	ts.release(r.Serial, &pb.Response{Status: pb.Response_WAITING})
 	r.turnHeard, t.heard = number, ts.clock
+	if again := t.standing.take(ts.term, r, turn); again != nil {
+		ts.answer(c, again)
+		return
+	}
+	t.Most = int(r.tenant.CheckBatch)
 	t.Hear(ts.clock, r.Serial, turn)
 	holds := r.owner.Count() > 0
 	if holds && ts.isPressed(r) && (turn.Step == pb.Turn_ASKS || turn.Step == pb.Turn_WAITS) {
 		t.Admit(ts.clock, r.Serial)
 	}
-	response := t.Answer(ts.clock, r.Serial)
+	response := ts.tell(t, r.Serial)
 	if holds && turn.Step == pb.Turn_CHECKS { // others may be waiting for it
 		response.NotYourTurn = false
 	}
@@ -75,6 +84,18 @@ func (ts *trains) hear(r *run, c *call, turn *pb.Turn) {
 		}
 	}
 	ts.wake(t)
+}
+
+// tell returns the train's answer, with any changes in it as they would land on the head.
+func (ts *trains) tell(t *tenantTrain, serial uint64) *pb.Response {
+	response := t.Answer(ts.clock, serial)
+	if endsWait(response) {
+		t.standing.drop(serial)
+	}
+	if response.Ahead != nil {
+		ts.newTrial(t).rebaseAhead(response.Ahead)
+	}
+	return response
 }
 
 func endsWait(response *pb.Response) bool { return !response.NotYourTurn || response.Ahead != nil }
@@ -101,18 +122,22 @@ func (ts *trains) leave(r *run, receipt *api.Receipt) {
 	}
 	ts.release(r.Serial, &pb.Response{Status: pb.Response_ENDED, Receipt: receipt})
 	if t := ts.of(r); t != nil {
+		t.standing.drop(r.Serial)
 		t.Leave(ts.clock, r.Serial, receipt.Outcome == api.Committed)
 		ts.wake(t)
 	}
 }
 
 func (ts *trains) wake(t *tenantTrain) {
-	for _, serial := range t.Woken() {
-		if c := ts.waiting[serial]; c == nil || c.reply == nil {
+	if ts.landing {
+		return
+	}
+	for woken := t.Woken(); len(woken) > 0; woken = append(woken[1:], t.Woken()...) {
+		if c := ts.waiting[woken[0]]; c == nil || c.reply == nil {
 			continue
 		}
-		if response := t.Answer(ts.clock, serial); endsWait(response) {
-			ts.release(serial, response)
+		if response := ts.tell(t, woken[0]); endsWait(response) {
+			ts.release(woken[0], response)
 		}
 	}
 }
@@ -137,6 +162,7 @@ func (ts *trains) tick() {
 		return false
 	})
 	ts.all = slices.DeleteFunc(ts.all, func(t *tenantTrain) bool {
+		t.standing.dropGone(ts.isGone)
 		t.Tick(ts.clock, ts.isGone)
 		ts.wake(t)
 		idle := t.Empty() && ts.clock-t.heard > idleTrain

@@ -13,7 +13,10 @@ import (
 )
 
 // A commitValidator says whether reads are current, and what a commit would change. It knows nothing of who waits.
-type commitValidator struct{ *term }
+type commitValidator struct {
+	*term
+	oldDeletions oldDeletions
+}
 
 func (cv *commitValidator) check(read *question) *pb.Response {
 	if err := cv.checkFork(read.since); err != nil {
@@ -22,7 +25,7 @@ func (cv *commitValidator) check(read *question) *pb.Response {
 	if stale := cv.state.answer(nil, read); len(stale) > 0 {
 		return conflict(stale)
 	}
-	return cv.draft.slabs.responses.next()
+	return cv.draft.slabs.responses.Next()
 }
 
 // validate returns the keys that changed under a commit. It costs one lookup for each, however old the fork.
@@ -40,7 +43,7 @@ func (cv *commitValidator) validate(r *run, c *call) []*pb.Stale {
 
 // complete rebases a commit's edits and adds its directories. It returns p for the result, or else the answer.
 func (cv *commitValidator) complete(r *run, commit *pb.Commit, p *prepared) (*prepared, *pb.Response) {
-	own, stale, err := cv.rebase(commit.Mutations)
+	own, stale, err := rebase(commit.Mutations, cv.state.edited)
 	if len(stale) > 0 {
 		return nil, conflict(stale)
 	}
@@ -80,18 +83,17 @@ func (cv *commitValidator) withDirs(r *run, mutations []*pb.Mutation) ([]*pb.Mut
 }
 
 // rebase returns the mutations with each edit moved past those committed since its base.
-func (cv *commitValidator) rebase(submitted []*pb.Mutation) (mutations []*pb.Mutation, stale []*pb.Stale, err error) {
+func rebase(submitted []*pb.Mutation, edited map[string]*edit.History) (mutations []*pb.Mutation, stale []*pb.Stale, err error) {
 	if !slices.ContainsFunc(submitted, func(m *pb.Mutation) bool { return m.Op == pb.Mutation_EDIT_FILE }) {
 		return submitted, nil, nil
 	}
-	s := cv.state
 	mutations = slices.Clone(submitted)
 	merger := filetime.Merger{Commit: submitted}
 	for i, m := range submitted {
 		if m.Op != pb.Mutation_EDIT_FILE {
 			continue
 		}
-		rebased, err := s.edited[m.Key].Rebase(m.Edit)
+		rebased, err := edited[m.Key].Rebase(m.Edit)
 		if lost, ok := errors.AsType[*edit.Conflict](err); ok {
 			key := keys.File(m.Key)
 			if lost.Entry != "" {

@@ -224,3 +224,17 @@ func TestALaggingFloodKeepsOnlyItsNarrowReservations(t *testing.T) {
 		same(t, quiet.Response == nil, kept)
 	}
 }
+
+func TestACommitThatIsMostOfAShareHoldsAllOnceItHasLost(t *testing.T) {
+	for name, c := range map[string]*cluster{"saturated": flooded(t), "idle": newCluster(t, Options{})} {
+		c.setTenant(&api.Tenant{Name: "other"})
+		holder := c.startAs("other", "holder")
+		holder.began(holder.retry("f7", files("f7"), files("f7")))
+		wide, all := c.start("wide"), manyFiles("f")
+		turn := wide.retry("input", append(files("input"), all...), all)
+		c.pass(time.Second / 2)
+		if reserves := wide.began(turn).start.Reserving; reserves != (name == "saturated") {
+			t.Errorf("%s: its second attempt reserves: %v", name, reserves)
+		}
+	}
+}

@@ -14,6 +14,9 @@ import (
 // need a majority of the new replicas. Bodies committed before it may be only on the old ones, so the leaver
 // serves until every new replica has made the log durable past the swap. A shard makes one move at a time.
 //
+// No copy is dropped unless a replica that is up has caught up, since one that is merely up may have an empty disk. So a
+// joiner that is no longer wanted becomes a leaver, unless a majority is known to hold the shard.
+//
 // A replica that has failed for lack of room leaves even if no store can take its place, once the others are a sound majority.
 // It counts for nothing as it is, and may need room to apply the very records that would free some. It joins again when it has room.
 
@@ -63,7 +66,7 @@ func Next(shards []*pb.Shard, stores []Store, caughtUp func(shard int, store str
 		switch {
 		case len(shard.Joining) > 0:
 			next[i] = p.continueJoin(i, shard, groups[i], behind)
-		case len(shard.Leaving) > 0 && !slices.ContainsFunc(shard.Replicas, behind):
+		case len(shard.Leaving) > 0 && !slices.ContainsFunc(shard.Replicas, behind) && groups[i].holders(behind) > 0:
 			next[i] = &pb.Shard{Replicas: shard.Replicas}
 		case p.hasSource(shard):
 			idle = append(idle, i)
@@ -84,6 +87,14 @@ func (g group) advances(shard int) bool {
 	return slices.ContainsFunc(g, func(s *store) bool { return !s.Down && !s.Stuck.has(shard) })
 }
 
+// holders counts the replicas that are up and have caught up.
+func (g group) holders(behind func(string) bool) (n int) {
+	for _, s := range g {
+		n += count(!s.Down && !behind(s.Name))
+	}
+	return n
+}
+
 // hasSource reports whether a shard is on some store that is up.
 func (p planner) hasSource(shard *pb.Shard) bool {
 	isUp := func(name string) bool { return p.named[name] != nil && !p.named[name].Down }
@@ -93,9 +104,12 @@ func (p planner) hasSource(shard *pb.Shard) bool {
 func (p planner) continueJoin(number int, shard *pb.Shard, g group, behind func(string) bool) *pb.Shard {
 	joiner := p.named[shard.Joining[0]]
 	m, wanted := p.stillWanted(g, g.bytes(number), joiner)
-	if !wanted && shard.Rejoining {
+	switch {
+	case !wanted && !p.hasSource(shard):
+		return shard // no other store could copy it, and the joiner may have all that is left of it
+	case !wanted && (shard.Rejoining || g.holders(behind) <= len(g)/2):
 		return &pb.Shard{Replicas: shard.Replicas, Leaving: slices.Concat(shard.Leaving, shard.Joining)}
-	} else if !wanted {
+	case !wanted:
 		return &pb.Shard{Replicas: shard.Replicas, Leaving: shard.Leaving}
 	}
 	m.book()

@@ -76,3 +76,54 @@ func TestAStoreThatIsLowNowAndThenKeepsNoShardMoving(t *testing.T) {
 		t.Errorf("%d shards made %d moves", len(c.shards), c.swaps)
 	}
 }
+
+// It counts for nothing, and yet it may have the current state, or all of the shard.
+func TestAJoinerIsKeptWhileNoOtherStoreHasItsShard(t *testing.T) {
+	for _, trouble := range []func(*Store){
+		func(s *Store) { s.Health, s.Down = Failed, true },
+		func(s *Store) { s.Excluded = true },
+		func(s *Store) { s.DiskLow = true },
+	} {
+		c := &cluster{TB: t, stores: grid(0, 5, 1), shards: []*pb.Shard{{Replicas: []string{"s0", "s1", "s2"}, Joining: []string{"s3"}}}}
+		behind := func(int, string) bool { return false }
+		for i := range Replicas {
+			c.stores[i].Health, c.stores[i].Down = Failed, true
+		}
+		trouble(&c.stores[3])
+		if c.step(behind); !slices.Equal(c.shards[0].Joining, []string{"s3"}) {
+			t.Errorf("%+v is told to delete the last copy: %v", c.stores[3], c.shards)
+		}
+		c.stores[0].Health, c.stores[0].Down = Healthy, false
+		if c.step(behind); slices.Contains(c.shards[0].Joining, "s3") {
+			t.Errorf("%+v keeps a repair waiting: %v", c.stores[3], c.shards)
+		}
+	}
+}
+
+// A replica that is up may have an empty disk, and one that had caught up may have died since.
+func TestNoCopyIsDroppedUntilAReplicaThatHoldsTheShardServes(t *testing.T) {
+	replicas := []string{"s0", "s1", "s2"}
+	for _, start := range []*pb.Shard{{Replicas: replicas, Joining: []string{"s3"}}, {Replicas: replicas, Leaving: []string{"s3"}}} {
+		for states := range 1 << (2 * Replicas) {
+			c, served := &cluster{TB: t, stores: grid(0, 5, 1), shards: []*pb.Shard{start}}, false
+			c.stores[3].Health, c.stores[3].Down = Failed, true
+			holds := map[string]bool{}
+			for i, name := range replicas {
+				if holds[name] = states>>(2*i)&1 == 1; states>>(2*i)&2 == 0 {
+					c.stores[i].Health, c.stores[i].Down = Failed, true
+				}
+				served = served || holds[name] && !c.stores[i].Down
+			}
+			for range 3 {
+				c.step(func(_ int, name string) bool { return holds[name] })
+			}
+			if shard := c.shards[0]; !served && !slices.Contains(slices.Concat(shard.Joining, shard.Leaving), "s3") {
+				t.Fatalf("%v became %v, though it is on %v of %+v", start, shard, holds, c.stores)
+			}
+			c.stores[0].Health, c.stores[0].Down, c.stores[1].Health, c.stores[1].Down = Healthy, false, Healthy, false
+			if c.settle(); len(c.shards[0].Joining)+len(c.shards[0].Leaving) > 0 {
+				t.Fatalf("%v stays %v", start, c.shards[0])
+			}
+		}
+	}
+}

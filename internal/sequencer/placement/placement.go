@@ -5,6 +5,15 @@
 // fewer machines, even to replace a dead replica: two replicas are a majority, so their machine could hold the only
 // copies of an acknowledged body. Only the replacement of a failed or draining replica puts a shard in fewer zones, and
 // the shard moves back once a store in another zone can take it.
+//
+// Within those rules the stores get equal numbers of shards. A shard moves for these reasons, the most urgent first:
+//
+//  1. A replica has been silent or stalled for 30 s, or is being drained.
+//  2. Two replicas share a machine, or a zone, and need not.
+//  3. No majority of its replicas has room on disk.
+//  4. A replica has two shards more than a store that could take its place.
+//
+// The old store serves until the new one has taken its place. At most four shards move to one store at once.
 package placement
 
 import (

@@ -11,7 +11,7 @@ const (
 	// The window starts at firstWindow. It grows by one with each landing, and is halved when a run drops out from under others.
 	narrowest, firstWindow, widest = 2, 4, 32
 	// aheadBytes bounds the changes that one check is put on top of.
-	aheadBytes = 2 << 20
+	aheadBytes = 4 * batchBytes
 	// longestRest is in landings.
 	longestRest = 256
 )
@@ -50,13 +50,15 @@ func (w *window) missed() {
 type early struct {
 	// cargo is for others to check on.
 	cargo *pb.Cargo
-	// isAhead says that its own latest check is on top of the runs in basis.
+	// isAhead says that its own latest check has others' changes: its passengers', and those of the runs in basis.
 	isAhead bool
 	basis   []*rider
 	// ended says that this check has, and withdrawn that it went badly. The run keeps its place, but nobody builds on it.
 	ended, withdrawn bool
 	// spoiled says that some of the basis will not land.
 	spoiled bool
+	// tooSoon says that the check meets an earlier one whose changes it lacks. It is about to stop, so nobody builds on it.
+	tooSoon bool
 	// took is how long its last such check did, and missed says that this was of no use.
 	took   time.Duration
 	missed bool
@@ -68,6 +70,7 @@ func (t *Train) hearOfCheck(r *rider) {
 	if r.Cargo != nil {
 		r.cargo = r.Cargo
 	}
+	r.tooSoon = t.startedTooSoon(r)
 	if r.Missed && !r.missed { // what it did not expect, nor did those behind it
 		r.missed = true
 		t.window.missed()
@@ -80,7 +83,7 @@ func (t *Train) hearOfEarlyEnd(now time.Duration, r *rider) {
 		return
 	}
 	r.ended, r.took = true, max(now-r.began, 1)
-	if r.withdrawn = r.Early == pb.Turn_WENT_BADLY; r.withdrawn && t.spoilThoseOn(r) {
+	if r.withdrawn = r.Early != pb.Turn_WENT_WELL; r.withdrawn && t.spoilThoseOn(r) {
 		t.window.narrow()
 	}
 }
@@ -108,8 +111,9 @@ func (t *Train) sendAhead(now time.Duration, r *rider) *pb.Ahead {
 		r.isAhead, r.basis, r.ended = false, nil, false
 		return nil
 	}
+	t.board(now, r, cargoes)
 	r.begin(now, true, slices.DeleteFunc(ahead, func(other *rider) bool { return other.withdrawn }))
-	return &pb.Ahead{Cargoes: cargoes}
+	return &pb.Ahead{Cargoes: cargoes, Own: r.Cargo, Passengers: cargoesOf(r.passengers())}
 }
 
 // cargoOf returns the changes of those runs that have not withdrawn, or else one whose changes cannot be had.
@@ -121,8 +125,10 @@ func cargoOf(ahead []*rider) (cargoes []*pb.Cargo, lacking *rider) {
 		} else if r.cargo == nil {
 			return nil, r
 		}
-		if cargoes, size = append(cargoes, r.cargo), size+r.cargo.SizeVT(); size > aheadBytes {
-			return nil, ahead[0]
+		for _, cargo := range append([]*pb.Cargo{r.cargo}, cargoesOf(r.passengers())...) {
+			if cargoes, size = append(cargoes, cargo), size+cargo.SizeVT(); size > aheadBytes {
+				return nil, ahead[0]
+			}
 		}
 	}
 	return cargoes, nil

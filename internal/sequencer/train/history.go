@@ -1,6 +1,7 @@
 package train
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,4 +120,14 @@ func (h history) length(kind uint64) (longest time.Duration, known bool) {
 		longest = max(longest, p.length)
 	}
 	return longest, len(passes) > 0
+}
+
+// typical returns the median length of the turns of a kind, or zero.
+func (h history) typical(kind uint64) time.Duration {
+	passes := h.ofKind(kind).whole()
+	if len(passes) == 0 {
+		return 0
+	}
+	slices.SortFunc(passes, func(x, y *pass) int { return cmp.Compare(x.length, y.length) })
+	return passes[(len(passes)-1)/2].length
 }

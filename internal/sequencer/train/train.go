@@ -7,8 +7,8 @@
 //   - it has the turn, and may land, when it meets no run that started before it;
 //   - until then it checks ahead, on top of those runs' changes.
 //
-// A window of one gives plain turns. Every wait is for an older or an earlier run, and one that makes no progress lapses,
-// so nobody waits for ever.
+// A run in the line may instead ride in a started run's batch. A window of one gives plain turns. Every wait is for an older
+// or an earlier run, and one that makes no progress lapses, so nobody waits for ever.
 //
 // A train is only a plan. It is in no log, each Turn says what a new leader needs, and validation alone decides what
 // lands. The package has no goroutine, clock or socket. See journal/the-train.md.
@@ -30,15 +30,26 @@ const (
 	leastPatience = 10 * time.Second
 	// firstPatience stands in for that until a check has passed.
 	firstPatience = 2 * leastPatience
+	// One that keeps reading new names lapses after so many times that wait.
+	busyPatience = 10
 )
 
 // A Train is one tenant's. The zero value is empty. It is not safe for concurrent use.
 type Train struct {
+	Sharing
 	line    []*rider // all of them, oldest run first
 	started []*rider // in the order of their starts
 	history history
 	window  window
-	woken   []uint64
+	probes  []*batch // oldest first
+	// moreProbes than the parts of one batch may be checked at once.
+	moreProbes int
+	// rate is that of all changes, and hits that of those which failed checks have named.
+	rate, hits badRate
+	// blind says that the last batch to fail named none of its runs, or too few.
+	blind  bool
+	ticked time.Duration
+	woken  []uint64
 }
 
 type rider struct {
@@ -47,6 +58,7 @@ type rider struct {
 	guess guess
 	// asked has the changes without those of its checks.
 	asked []uint32
+	read  int // how many keys its own last Turn had
 
 	// blocker keeps it from starting, or else from having the turn.
 	blocker   *rider
@@ -56,6 +68,8 @@ type rider struct {
 	began, advanced time.Duration // when its latest check did
 	lastTurn        time.Duration // how long the one before this took
 	early
+	seat
+	suspicion
 }
 
 // Hear takes a run's newest Turn. Answer follows.
@@ -69,8 +83,15 @@ func (t *Train) Hear(now time.Duration, serial uint64, turn *pb.Turn) {
 		t.line = slices.Insert(t.line, at, &rider{serial: serial, asked: turn.Changes})
 	}
 	r := t.line[at]
-	grew := len(turn.Reads) != len(r.GetReads())
-	r.Turn = turn
+	if turn.Step == pb.Turn_CHECKS && len(turn.Reads) != r.read {
+		r.advanced = now
+	}
+	if turn.Step != pb.Turn_CHECKS && (!found || turn.Number != r.Number) {
+		defer t.shunt(now)
+	}
+	if r.Turn, r.read = turn, len(turn.Reads); t.hearInBatch(now, r) {
+		return
+	}
 	switch turn.Step {
 	case pb.Turn_ASKS:
 		t.standUp(now, r)
@@ -79,15 +100,17 @@ func (t *Train) Hear(now time.Duration, serial uint64, turn *pb.Turn) {
 		t.hearOfEarlyEnd(now, r)
 		t.review(now, r)
 	case pb.Turn_CHECKS:
-		if t.start(now, r); grew {
-			r.advanced = now
-		}
+		t.start(now, r)
 		if t.hearOfCheck(r); turn.Settled {
 			t.history.glimpse(turn)
 		}
 	case pb.Turn_PASSED:
 		t.start(now, r)
-		t.history.add(turn, r.asked, max(r.took, now-r.began))
+		before := r.asked
+		if r.batch != nil {
+			before = r.Changes
+		}
+		t.history.add(turn, before, max(r.took, now-r.began))
 		r.guess = guess{}
 	}
 	t.reviewFollowers(now, r)
@@ -102,11 +125,18 @@ func (t *Train) Answer(now time.Duration, serial uint64) *pb.Response {
 	switch r := t.line[at]; {
 	case r.Step == pb.Turn_PASSED:
 		return &pb.Response{}
+	case r.Step == pb.Turn_CHECKS && r.recalled:
+		return &pb.Response{NotYourTurn: true}
+	case r.isAside():
+		return t.answerAside(now, r)
 	case r.Step == pb.Turn_CHECKS:
-		return &pb.Response{NotYourTurn: r.spoiled || t.startedTooSoon(r)}
+		return &pb.Response{NotYourTurn: r.spoiled || r.tooSoon}
 	case r.blocker == nil:
 		r.missed = r.missed || r.spoiled || r.withdrawn // that would be no news
-		r.begin(now, false, nil)
+		t.board(now, r, nil)
+		if r.begin(now, r.batch != nil, nil); r.batch != nil {
+			return &pb.Response{Ahead: &pb.Ahead{Own: r.Cargo, Passengers: cargoesOf(r.passengers())}}
+		}
 		return &pb.Response{}
 	default:
 		ahead := t.sendAhead(now, r)
@@ -116,8 +146,8 @@ func (t *Train) Answer(now time.Duration, serial uint64) *pb.Response {
 
 // begin notes that a run has been told to check, on top of some others.
 func (r *rider) begin(now time.Duration, isAhead bool, basis []*rider) {
-	r.began, r.advanced, r.lapsed = now, now, false
-	r.isAhead, r.basis, r.spoiled, r.withdrawn, r.ended = isAhead, basis, false, false, false
+	r.began, r.advanced, r.lapsed, r.told, r.recalled = now, now, false, r.Number, false
+	r.isAhead, r.basis, r.spoiled, r.withdrawn, r.ended, r.tooSoon = isAhead, basis, false, false, false, false
 }
 
 // standUp puts a run back in the line that asks for another turn. Those that waited for it and are older go first.
@@ -138,7 +168,7 @@ func (t *Train) startedTooSoon(r *rider) bool {
 	return slices.ContainsFunc(t.before(r), func(other *rider) bool {
 		if other.lapsed || slices.Contains(r.basis, other) {
 			return false
-		} else if r.isAhead { // it will wait for the other before it lands
+		} else if r.isAhead && r.blocker != nil { // it will wait for the other before it lands
 			return !other.withdrawn && overlap(other.Changes, r.Reads)
 		}
 		return overlap(r.Changes, other.Reads) || overlap(other.Changes, r.Reads)
@@ -152,20 +182,38 @@ func (t *Train) Leave(now time.Duration, serial uint64, landed bool) {
 		return
 	}
 	r := t.line[at]
+	wasPassenger, checkedAlone := r.batch != nil && !r.leads(), (r.Step == pb.Turn_CHECKS || r.missed) && len(r.passengers()) == 0
+	if !landed && checkedAlone && r.leads() && r.batch.probe {
+		t.timeProbe(now, r)
+	}
+	resume := t.leaveBatch(now, r, landed)
 	if landed {
-		t.window.landed(r.took > 0 && !r.missed)
+		if t.clear(r); r.started {
+			t.window.landed(r.took > 0 && !r.missed)
+		}
 	} else if t.spoilThoseOn(r) {
 		t.window.narrow()
 	}
+	if !landed && checkedAlone {
+		t.note(r, true)
+	}
 	t.line = slices.Delete(t.line, at, at+1)
 	t.stop(r)
-	t.reviewFollowers(now, r)
+	resume()
+	t.doubtNeighbours(now, r, landed)
+	t.endSearch(now, r, landed)
+	if t.reviewFollowers(now, r); !landed || !wasPassenger {
+		t.shunt(now)
+	}
 }
 
 // Admit gives a run the turn at once, whomever it meets.
 func (t *Train) Admit(now time.Duration, serial uint64) {
 	if at, found := t.find(serial); found {
 		r := t.line[at]
+		if r.isAside() {
+			t.disband(now, r.batch)
+		}
 		t.start(now, r)
 		r.blocker, r.admitted, t.woken = nil, true, append(t.woken, serial)
 	}
@@ -174,23 +222,33 @@ func (t *Train) Admit(now time.Duration, serial uint64) {
 // Tick lets the checks lapse that are overdue, and takes out those whose runs are gone.
 // A check that has lapsed goes on, and its run may still land, but nobody waits for it.
 func (t *Train) Tick(now time.Duration, gone func(serial uint64) bool) {
+	t.excuseCrowding(now)
+	t.tickBatches(now, gone)
 	for _, r := range slices.Clone(t.started) {
-		waits := r.blocker != nil && r.Step == pb.Turn_WAITS && (r.ended || !r.isAhead || r.spoiled)
 		if gone(r.serial) {
 			t.Leave(now, r.serial, false)
-		} else if idle := now - r.advanced; !r.lapsed && !waits && idle > leastPatience && idle > t.patience(r) {
+		} else if r.started && t.isOverdue(now, r) {
 			if r.lapsed = true; t.spoilThoseOn(r) {
 				t.window.narrow()
 			}
 			t.reviewFollowers(now, r)
 		}
 	}
+	t.shunt(now)
+}
+
+func (t *Train) isOverdue(now time.Duration, r *rider) bool {
+	waits := r.blocker != nil && r.Step == pb.Turn_WAITS && (r.ended || !r.isAhead || r.spoiled)
+	idle := max(now-r.advanced, (now-r.began)/busyPatience)
+	return !r.lapsed && !waits && idle > leastPatience && idle > t.patience(r)
 }
 
 func (t *Train) patience(r *rider) time.Duration {
 	usual, known := t.history.length(r.Kind)
 	if known {
 		return max(slower*usual, 2*r.lastTurn)
+	} else if !r.started {
+		return firstPatience
 	}
 	// Each check that has lapsed may only be slow. So the next gets as long as the first has had.
 	return max(firstPatience, 2*r.lastTurn, r.began-t.started[0].began)
@@ -212,6 +270,8 @@ func (t *Train) Place(serial uint64) (place int, waitsFor uint64, checking bool)
 	r := t.line[at]
 	if r.blocker != nil {
 		waitsFor = r.blocker.serial
+	} else if r.batch != nil && !r.leads() {
+		waitsFor = r.batch.runs[0].serial
 	}
 	if r.started {
 		return slices.Index(t.started, r) + 1, waitsFor, r.blocker == nil || r.Step == pb.Turn_CHECKS
@@ -221,7 +281,7 @@ func (t *Train) Place(serial uint64) (place int, waitsFor uint64, checking bool)
 			at++
 		}
 	}
-	return at + 1, waitsFor, false
+	return at + 1, waitsFor, r.isAside() && r.Step == pb.Turn_CHECKS
 }
 
 // Empty reports whether no run is in the train.
@@ -255,7 +315,7 @@ func (t *Train) before(r *rider) []*rider {
 
 // review moves a run on as far as it may go, and has it follow what is then in its way. So a run that leaves wakes few others.
 func (t *Train) review(now time.Duration, r *rider) {
-	if r.admitted {
+	if r.admitted || r.isAside() {
 		return
 	}
 	if r.guess = t.history.guess(r.Turn); r.ended && !r.withdrawn { // it is known what it reads
@@ -289,9 +349,11 @@ func (t *Train) startBehind(now time.Duration, r *rider, ahead []*rider) (blocke
 		return ahead[0]
 	} else if _, lacking := cargoOf(ahead); lacking != nil {
 		return lacking
+	} else if t.awaitsCompany(r) {
+		return ahead[len(ahead)-1]
 	}
 	for _, other := range ahead {
-		if other.Area == r.Area && !r.guess.knowsArea && !r.guess.readByAll { // that one will show what else it needs
+		if other.tooSoon || other.Area == r.Area && !r.guess.knowsArea && !r.guess.readByAll { // that one will show what else it needs
 			return other
 		}
 	}
@@ -323,7 +385,7 @@ func (t *Train) reviewFollowers(now time.Duration, first *rider) {
 func (t *Train) nearestInLine(r *rider) *rider {
 	at, _ := t.find(r.serial)
 	for _, other := range slices.Backward(last(t.line[:at])) {
-		if !other.started && r.meets(other) {
+		if !other.started && !other.isAside() && r.meets(other) {
 			return other
 		}
 	}
@@ -341,7 +403,9 @@ func (r *rider) meets(other *rider) bool {
 	// Until a check of some kind, or in some area, has shown what it reads, the others there let it.
 	scouts := !r.guess.knowsKind || !r.guess.knowsArea && other.Area == r.Area
 	alike := other.Kind == r.Kind && (scouts || r.guess.readByAll || other.guess.readByAll)
-	return alike || r.mayRead(other.Changes) || other.mayRead(r.Changes)
+	// Runs that share checks form one line as soon as any has to wait, since a batch reads what all of its runs' checks would.
+	queued := r.Shares && other.Shares && (r.offered != nil || other.offered != nil)
+	return alike || queued || r.mayRead(other.Changes) || other.mayRead(r.Changes)
 }
 
 func (r *rider) mayRead(changes []uint32) bool {

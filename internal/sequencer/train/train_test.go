@@ -141,3 +141,47 @@ func TestAHistoryIsBounded(t *testing.T) {
 		}
 	}
 }
+
+// Such a check retries for ever, with a new temporary name in the workspace each time.
+func TestAHungCheckThatTriesNewNamesLosesItsTurn(t *testing.T) {
+	y := &yard{T: t}
+	y.say(9, pb.Turn_ASKS)
+	y.pass(time.Second)
+	y.say(9, pb.Turn_PASSED, 1, 2, 9)
+	y.Leave(y.now, 9, true)
+	y.say(1, pb.Turn_ASKS)
+	y.say(2, pb.Turn_ASKS)
+	for reads := []uint32{1, 2, 9}; y.now <= time.Second+busyPatience*leastPatience; y.pass(5 * time.Second) {
+		y.wantWaits(2, 1)
+		reads = append(reads, uint32(100+len(reads)))
+		y.say(1, pb.Turn_CHECKS, reads...)
+	}
+	y.wantWaits(2, 0)
+}
+
+// The first run may lack a sandbox because its passengers' agents hold them all.
+func TestPassengersLeaveARunThatCannotBeginItsCheck(t *testing.T) {
+	for _, hasHistory := range []bool{false, true} {
+		y := &yard{T: t}
+		y.Sharing = Sharing{32, func([]*pb.Cargo) func(uint64) bool { return func(uint64) bool { return true } }}
+		if hasHistory {
+			y.land(99, 1, 2)
+		}
+		y.say(1, pb.Turn_ASKS)
+		const first, riders = 2, 12
+		for serial := uint64(first); serial < first+riders; serial++ {
+			y.Hear(y.now, serial, &pb.Turn{
+				Step: pb.Turn_WAITS, Number: 1, Changes: []uint32{uint32(serial)}, Reads: []uint32{1},
+				Shares: true, GoesAhead: true, Offer: &pb.Submit{}, Cargo: &pb.Cargo{Serial: serial},
+			})
+		}
+		y.Leave(y.now, 1, false)
+		if taken := y.Answer(y.now, first).Ahead.GetPassengers(); len(taken) != riders-1 {
+			t.Fatalf("the batch has %d passengers", len(taken))
+		}
+		y.pass(firstPatience + time.Second)
+		if next := y.Answer(y.now, first+1); next.NotYourTurn || len(next.Ahead.GetPassengers()) != riders-2 {
+			t.Errorf("with history %v, the next run is told %v", hasHistory, next)
+		}
+	}
+}

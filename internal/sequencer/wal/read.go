@@ -68,6 +68,26 @@ func (l *Log) Bytes() (total int64) {
 	return total
 }
 
+// BytesBetween returns how far an entry begins after an earlier one on the disk, or 0 if the log lacks either.
+func (l *Log) BytesBetween(first, last uint64) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from, hasFirst := l.find(first)
+	to, hasLast := l.find(last)
+	if !hasFirst || !hasLast || to < from {
+		return 0
+	}
+	bytes := l.slots[to].offset - l.slots[from].offset
+	for _, s := range slices.Backward(l.segments) {
+		if s.number < l.slots[from].segment.number {
+			break
+		} else if s.number < l.slots[to].segment.number {
+			bytes += s.size
+		}
+	}
+	return bytes
+}
+
 // MembershipChanges returns the indexes of the entries after the base that change the Raft group.
 func (l *Log) MembershipChanges() (indexes []uint64) {
 	l.mu.Lock()

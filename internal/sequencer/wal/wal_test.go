@@ -229,6 +229,25 @@ func TestTrimBoundsTheLog(t *testing.T) {
 	}
 }
 
+func TestBytesBetweenEntriesSpanSegments(t *testing.T) {
+	const size, entries = 1000, 40
+	log, err := wal.Open(vfs.NewMem(), "log", wal.Options{SegmentBytes: 3 * size})
+	for index := uint64(1); err == nil && index <= entries; index++ {
+		err = log.Save(wal.Update{Entries: []*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: make([]byte, size)}}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for first := int64(1); first <= entries; first++ {
+		if bytes, want := log.BytesBetween(uint64(first), entries), (entries-first)*size; bytes < want || bytes > want*5/4 {
+			t.Errorf("entry %d is %d bytes before the last, and the data between has %d", first, bytes, want)
+		}
+	}
+	if bytes := log.BytesBetween(entries+1, entries) + log.BytesBetween(entries, 1); bytes != 0 {
+		t.Error("nothing is", bytes, "bytes")
+	}
+}
+
 func BenchmarkSave(b *testing.B) {
 	log, err := wal.Open(vfs.Default, b.TempDir(), wal.DefaultOptions(1))
 	if err != nil {

@@ -71,6 +71,7 @@ type applier struct {
 	located   []location // of the pieces that the entry in hand has yet to use, in that order
 	used      []pieceID
 	edited    []editedFile
+	ended     map[string]bool // the runs whose receipts the batch sets
 
 	importedDirs []shardDir // that gain names
 
@@ -86,10 +87,11 @@ func (r *Replica) newApplier(feed *Feed) *applier {
 	a := &applier{
 		Replica: r, moved: make([]*position, count), targets: make([]*shard, count), row: change{Entry: &pb.Entry{}},
 		cached: make([]sighting, 0, expected), used: make([]pieceID, 0, expected), unknownAt: make([]uint64, count),
+		ended: map[string]bool{},
 	}
 	for number := range r.listed {
 		r.listed[number].reset()
-		r.changing[number] = r.changing[number][:0]
+		r.changing[number].reset()
 	}
 	for _, number := range feed.shards {
 		s := r.shards[number]
@@ -245,10 +247,14 @@ func (a *applier) applyEnd(end *pb.End) error {
 	if s := a.receiptShard(end); s != nil {
 		a.usePieces(s, end.Output)
 		a.usePieces(s, end.KeptChanges)
-		end.Commit = nil
+		second, err := a.isSecond(s, end)
+		if err != nil {
+			return err
+		}
+		end.Commit, end.Second = nil, second
 		a.listed[s.number].addMessage(receiptKey(s.number, end.Receipt.Id), end)
 		s.receipts.add(end.Receipt.Id)
-		end.Commit = commit
+		end.Commit, end.Second = commit, false
 	}
 	if s := a.targets[keys.ShardOfVersion(end.Head, len(a.shards))]; s != nil {
 		uncommitted := byte(0)

@@ -47,6 +47,8 @@ func (r *Replica) Audit(request *pb.AuditRequest) (*pb.AuditReply, error) {
 		a.shard = s
 		if err := r.settle(s); err != nil {
 			return err
+		} else if request.Recent != nil {
+			return a.visitRecent(start)
 		}
 		return r.scan(later(tableKey(s.number, 0), start), tableKey(s.number, tablePieces), a.visit)
 	})
@@ -98,14 +100,16 @@ func (a *audit) visitEnd(key, value []byte) (err error) {
 	if err := end.UnmarshalVT(value); err != nil {
 		return err
 	}
-	audited := storeapi.Audited(end, end.Receipt.GetOutcome() == api.Committed, a.request.Base, a.request.Version)
+	audited := storeapi.Audited(end, end.Receipt.GetOutcome() == api.Committed, a.request.Base, a.request.Version, a.request.Recent != nil)
 	row := &pb.AuditRow{Kind: pb.AuditRow_RECEIPT, Name: string(key[tablePrefix:]), Version: end.Head}
 	switch inHistory := key[tablePrefix-1] == tableHistory; {
 	case audited && inHistory:
 		return a.add(&pb.AuditRow{Kind: pb.AuditRow_HISTORY, Name: strconv.FormatUint(end.Serial, 10), Version: end.Head, Sha256: storeapi.Sum(value)}, nil)
 	case audited:
 		err = a.readBodies(end)
-		row.Sha256 = storeapi.SumOf(end)
+		if row.Sha256 = storeapi.SumOf(end); end.Second {
+			row.Damage = "its run had a receipt before, so it has a second receipt"
+		}
 		return a.add(row, err)
 	case inHistory || end.Head > a.request.Version:
 		return nil
@@ -148,6 +152,9 @@ func (a *audit) visitName(key, value []byte) error {
 		return err
 	}
 	entry := found.Entry
+	if entry.StandsForRemoved {
+		return nil
+	}
 	a.reached = version <= a.request.Base
 	whole := a.newest || a.reached
 	if a.newest = false; a.reached && entry.Kind == pb.Entry_MISSING {
@@ -190,7 +197,7 @@ func (a *audit) hashBody(body *pb.Body, inline []byte) (sum []byte, err error) {
 }
 
 func (a *audit) hashMerged(path string, file *pb.Entry) ([]byte, error) {
-	content, err := a.mergedContent(a.shard, path, file)
+	content, err := a.mergedContent(a.shard, path, file, false)
 	if err != nil {
 		return nil, err
 	}

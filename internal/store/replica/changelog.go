@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
@@ -13,22 +14,49 @@ const (
 	keptChanges = 8 << 10
 	// maxTags bounds one PathChanges.
 	maxTags = 64 << 10
+	// maxPatch bounds the names in a ListingPatch.
+	maxPatch = 1024
 )
 
 type pathChange struct {
 	version       uint64
 	path, listing uint32 // tags
+	start, end    uint32 // of the path's last name, in its list's names
 }
 
-func changeOf(path string, version uint64) pathChange {
-	return pathChange{version, storeapi.PathTag(path), storeapi.ListingTag(keys.Parent(path))}
+// A changeList has no pointer for each change. A copy stays true while the original is appended to.
+type changeList struct {
+	changes []pathChange // in order of version
+	names   []byte
 }
+
+func (l *changeList) add(path string, version uint64) {
+	start := len(l.names)
+	l.names = append(l.names, lastName(path)...)
+	l.changes = append(l.changes, pathChange{version, storeapi.PathTag(path), storeapi.ListingTag(keys.Parent(path)), uint32(start), uint32(len(l.names))})
+}
+
+// addFrom appends another list's changes, from one of them on.
+func (l *changeList) addFrom(other changeList, first int) {
+	if first == len(other.changes) {
+		return
+	}
+	start := other.changes[first].start
+	shift := uint32(len(l.names)) - start
+	l.names, l.changes = append(l.names, other.names[start:]...), slices.Grow(l.changes, len(other.changes)-first)
+	for _, c := range other.changes[first:] {
+		c.start, c.end = c.start+shift, c.end+shift
+		l.changes = append(l.changes, c)
+	}
+}
+
+func (l *changeList) reset() { l.changes, l.names = l.changes[:0], l.names[:0] }
 
 // A changeLog lists every change to a shard's paths after one version and up to another, so that workers can keep
 // their caches true. It is only in memory. Replica.caching guards it.
 type changeLog struct {
 	since, through uint64
-	changes        []pathChange // in order of version
+	changeList
 }
 
 // skipTo starts again at a version, unless the log is there already.
@@ -39,13 +67,14 @@ func (l *changeLog) skipTo(version uint64) {
 }
 
 // extend takes all the changes from one version to another.
-func (l *changeLog) extend(from, to uint64, changes []pathChange) {
+func (l *changeLog) extend(from, to uint64, changes changeList) {
 	l.skipTo(from)
-	l.through, l.changes = to, append(l.changes, changes...)
-	if len(l.changes) > 2*keptChanges {
+	l.through = to
+	if l.addFrom(changes, 0); len(l.changes) > 2*keptChanges {
 		dropped := len(l.changes) - keptChanges
-		l.since = l.changes[dropped-1].version
-		l.changes = slices.Clone(l.changes[dropped:])
+		var kept changeList
+		kept.addFrom(l.changeList, dropped)
+		l.since, l.changeList = l.changes[dropped-1].version, kept
 	}
 }
 
@@ -59,6 +88,28 @@ func (l *changeLog) after(version uint64) ([]pathChange, bool) {
 		first--
 	}
 	return l.changes[first:], true
+}
+
+// changedNames returns, in order, at least the names in a directory that changed between two versions.
+// It reports false if the log does not cover those, or there are more than maxPatch.
+func (r *Replica) changedNames(s *shard, dir string, one, other uint64) ([]string, bool) {
+	r.caching.Lock()
+	if at := s.at.Load(); at != nil {
+		s.changed.skipTo(at.version)
+	}
+	log := s.changed
+	r.caching.Unlock()
+	changes, complete := log.after(min(one, other))
+	if !complete || log.through < max(one, other) {
+		return nil, false
+	}
+	tag, names := storeapi.ListingTag(dir), map[string]bool{}
+	for _, c := range changes {
+		if c.listing == tag && c.version <= max(one, other) && !names[string(log.names[c.start:c.end])] {
+			names[string(log.names[c.start:c.end])] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(names)), len(names) <= maxPatch
 }
 
 // pathChanges returns the changes after a version of each shard, or nil if there is not one for each.

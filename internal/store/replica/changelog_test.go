@@ -10,7 +10,7 @@ func TestAChangeLogSaysWhenItHasDroppedPartOfAVersion(t *testing.T) {
 		for i := range changes {
 			changes[i].version = version
 		}
-		log.extend(version-1, version, changes)
+		log.extend(version-1, version, changeList{changes: changes})
 		for after := range version + 1 {
 			got, complete := log.after(after)
 			if want := int(version-after) * each; complete && len(got) != want || !complete && want <= keptChanges-each {

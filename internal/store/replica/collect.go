@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"maps"
 
@@ -19,20 +18,15 @@ const stepRows = 2048
 // Receipts stay for ever, so a pass takes at most this many steps through them, and the next goes on from there.
 const receiptSteps = 64
 
-const (
-	worthCompacting = 16
-	// anyAmount stands for deletions that were not counted.
-	anyAmount = 1 << 62
-)
-
 // A Collection is one pass over a shard that deletes what nobody can read any more: staged pieces of runs
 // that have ended, the chunks of imports that did not commit, and what lies under the horizon.
 //
-// Each name keeps its newest change at the horizon, even if that is a deletion. A rebuild only adds rows,
-// so without it an older change on the receiving replica would come back to life.
+// Each name keeps its newest change at the horizon. Once every node can cope, a pass also forgets deleted names, folds
+// merged edits and abridges receipts. No read at the horizon or after can tell, so each replica does it in its own time.
 type Collection struct {
-	// MayWrite reports whether the disk has room for more bodies.
+	// MayWrite reports whether the disk has room for more bodies, and HasRoom whether it has for a fold.
 	MayWrite func() bool
+	HasRoom  func(bytes int) bool
 
 	replica *Replica
 	shard   *shard
@@ -40,6 +34,11 @@ type Collection struct {
 	live    liveRuns
 	failed  failedRuns
 	page    []byte
+	skipTo  []byte // the rows before it need no visit
+
+	thorough bool // it forgets, folds and abridges
+	removals removals
+	folding  folding
 
 	group []byte // the name in hand
 	// keepFrom is the oldest version of it to keep, once its newest change at the horizon has been passed.
@@ -70,6 +69,9 @@ func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 func (r *Replica) NewCollectionOf(number uint32, live Live) (*Collection, error) {
 	r.writing.Lock()
 	s, at, err := r.held(number)
+	if at.partialBelow() > 0 {
+		err = ErrPartial
+	}
 	expired, failed := uint64(0), maps.Clone(r.ahead.failed)
 	if err == nil {
 		expired = at.collected
@@ -88,6 +90,7 @@ func (r *Replica) NewCollectionOf(number uint32, live Live) (*Collection, error)
 		return nil, err
 	}
 	c := &Collection{MayWrite: func() bool { return true }, replica: r, shard: s, at: *at, live: live.runsAt(at), failed: failed, expired: expired}
+	c.HasRoom, c.thorough, c.removals.horizon = func(int) bool { return true }, r.upgraded() && at.horizon > 0, at.horizon
 	batch := r.db.NewBatch()
 	return c, c.commit(batch, cmp.Or(c.deleteStaged(batch), c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
 }
@@ -122,11 +125,7 @@ func (c *Collection) commit(batch *pebble.Batch, err error) error {
 	if !c.shard.at.Load().sameTenure(&c.at) {
 		err = ErrNotHeld
 	}
-	if err != nil || batch.Empty() {
-		_ = batch.Close()
-		return err
-	}
-	return c.replica.commit(batch)
+	return c.replica.commitUnless(err, batch)
 }
 
 // deleteRange leaves no tombstone for later reads to step over if the range is empty already.
@@ -141,21 +140,6 @@ func (c *Collection) deleteRange(batch *pebble.Batch, lower, upper []byte) error
 func (c *Collection) deleteRow(batch *pebble.Batch, key, value []byte) {
 	c.shard.deleted.Add(uint64(len(key) + len(value)))
 	_ = batch.DeleteSized(key, uint32(len(value)), nil)
-}
-
-// Compact gives back the space of a shard's deleted rows, if they may be one part in worthCompacting of it.
-// Pebble does that by itself only as new rows come. The store need not hold the shard any more.
-func (r *Replica) Compact(ctx context.Context, number uint32) error {
-	s, lower, upper := r.shards[number], tableKey(number, 0), tableKey(number, 0xff)
-	deleted := s.deleted.Load()
-	size, err := r.db.EstimateDiskUsage(lower, upper)
-	if err != nil || size == 0 || deleted <= size/worthCompacting {
-		return err
-	} else if err := r.db.Compact(ctx, lower, upper, false); err != nil {
-		return err
-	}
-	s.deleted.CompareAndSwap(deleted, 0)
-	return nil
 }
 
 // Step does a little of the pass, and reports whether that was the end.
@@ -176,19 +160,7 @@ func (c *Collection) stepReceipts() (done bool, err error) {
 			next = bytes.Clone(key)
 			return false, nil
 		}
-		end := &pb.End{}
-		if err := end.UnmarshalVTUnsafe(value); err != nil || end.Head >= c.expired || end.Output == nil && end.KeptChanges == nil {
-			return true, err
-		}
-		if pinned, err := r.isPinned(s, end); pinned || err != nil {
-			return true, err
-		}
-		for _, body := range []*pb.Body{end.Output, end.KeptChanges} {
-			piecesOf(s.number, body, func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
-		}
-		end.Output, end.KeptChanges, end.Collected = nil, nil, true
-		setMessage(batch, key, end)
-		return true, nil
+		return true, c.expireReceipt(batch, key, value)
 	})
 	s.receipts.expiring = next
 	c.receiptSteps++
@@ -206,8 +178,8 @@ func (c *Collection) stepRows() (done bool, err error) {
 			break
 		}
 		err = r.scan(later(tableKey(number, tables[0]), c.page), tableKey(number, tables[1]), func(key, value []byte) (bool, error) {
-			if visited++; visited > stepRows {
-				c.page, done = bytes.Clone(key), false
+			if visited++; visited > stepRows || bytes.Compare(key, c.skipTo) < 0 {
+				c.page, done = bytes.Clone(later(key, c.skipTo)), false
 				return false, nil
 			} else if tables[0] == tableNames {
 				return true, c.visitName(batch, key, value)
@@ -222,7 +194,10 @@ func (c *Collection) stepRows() (done bool, err error) {
 	if err == nil {
 		c.erase(batch)
 	}
-	return done, c.commit(batch, err)
+	if err := c.commit(batch, err); err != nil {
+		return false, err
+	}
+	return done, c.forgetRemovals(done)
 }
 
 // erase writes bases again without the bytes that only collected versions had. A disk that is too full for that must still be freed.
@@ -248,6 +223,9 @@ func (c *Collection) erase(batch *pebble.Batch) {
 }
 
 func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
+	if isFoldRow(key) {
+		return c.visitFoldRow(batch, key, value)
+	}
 	group, filed, serial := splitNameKey(key)
 	version, visible := c.shard.visibleFrom(filed, serial)
 	if visible && version > c.at.horizon || !visible && c.mayCommit(serial) {
@@ -260,9 +238,15 @@ func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
 	if !bytes.Equal(group, c.group) {
 		c.group, c.passed = append(c.group[:0], group...), false
 	}
-	if visible && !c.passed {
+	switch {
+	case visible && !c.passed:
+		if c.folding = (folding{file: row.Entry, filed: filed}); c.thorough {
+			c.removals.note(key, row.Entry)
+		}
 		return c.keepNewest(batch, row.Entry)
-	} else if visible && version >= c.keepFrom {
+	case visible && version > c.keepFrom:
+		return c.visitEdit(batch)
+	case visible && version == c.keepFrom:
 		return nil
 	}
 	base := delta.Under(row.Entry)
@@ -278,7 +262,7 @@ func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
 	return nil
 }
 
-// keepNewest notes a name's entry at the horizon. A merged file needs its body and every edit since.
+// keepNewest notes a name's entry at the horizon. A merged file needs its body, and every edit since that or a fold.
 func (c *Collection) keepNewest(batch *pebble.Batch, entry *pb.Entry) error {
 	if c.passed, c.keepFrom, c.kept = true, entry.Version, delta.Under(entry); entry.Kind == pb.Entry_FILE {
 		c.keepFrom = entry.BaseVersion

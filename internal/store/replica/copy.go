@@ -12,8 +12,22 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// Copy answers a CopyRequest.
+// Copy answers a CopyRequest. The page may begin before the one that was asked for, at a fold that stands for that.
 func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
+	reply, err := r.copyPage(request)
+	if err != nil {
+		return nil, err
+	}
+	restart, err := r.foldOver(request.Page, reply.State.Collected)
+	if restart == nil {
+		return reply, err
+	}
+	request = request.CloneVT()
+	request.Page = restart
+	return r.Copy(request)
+}
+
+func (r *Replica) copyPage(request *pb.CopyRequest) (*pb.CopyReply, error) {
 	s, at, err := r.held(request.Shard)
 	if err == nil {
 		err = r.settle(s)
@@ -23,26 +37,34 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 	} else if s.hasDiverged(at) {
 		return nil, ErrDiverged
 	}
+	rows, err := r.newSieve(s, at, request)
+	if err != nil {
+		return nil, err
+	}
 	reply, size := &pb.CopyReply{State: at.state(s.number)}, 0
 	if reply.Term, err = r.termAt(s.number, at, request.Index); err != nil {
 		return nil, err
 	}
-	err = r.scan(later(tableKey(s.number, 0), request.Page), tableKey(s.number, tablePieces+1), func(key, value []byte) (bool, error) {
-		if size >= r.copyBytes {
+	var skipTo []byte
+	err = rows.scan(later(tableKey(s.number, 0), request.Page), tableKey(s.number, tablePieces+1), func(key, value []byte) (bool, error) {
+		if bytes.Compare(key, skipTo) < 0 {
+			return true, nil
+		} else if size >= r.copyBytes {
 			reply.NextPage = bytes.Clone(key)
 			return false, nil
+		} else if f, whole := parseFold(key, value); whole && f.version <= at.collected {
+			_, skipTo = f.replaced()
 		}
 		if key[tablePrefix-1] == tablePieces {
-			// So a page stands for at most 4,096 pieces or 32 MiB of them, and the next is asked for soon.
 			id := parsePieceKey(key)
-			holder, _ := r.segments.holder(id, parseLocation(value)) // Fetch finds any damage
-			reply.Pieces, size = append(reply.Pieces, id.piece(nil)), size+256+int(holder.length/32)
+			reply.Pieces, size = append(reply.Pieces, id.piece(nil)), size+r.copyWeight(id, parseLocation(value))
 		} else {
 			reply.Keys, reply.Values = append(reply.Keys, bytes.Clone(key)), append(reply.Values, bytes.Clone(value))
 			size += len(key) + len(value)
 		}
 		return true, nil
 	})
+	rows.finish(reply)
 	now := s.at.Load()
 	if !now.sameTenure(at) {
 		return nil, ErrNotHeld
@@ -51,12 +73,18 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 	return reply, err
 }
 
+// copyWeight makes a page stand for at most 4,096 pieces or 32 MiB of them, so that the next is asked for soon.
+func (r *Replica) copyWeight(id pieceID, at location) int {
+	holder, _ := r.segments.holder(id, at) // Fetch finds any damage
+	return 256 + int(holder.length/32)
+}
+
 // ErrOvertaken means that a peer has collected rows which a rebuild had yet to copy.
 var ErrOvertaken = errors.New("the peer collected rows before they were copied")
 
 // A Rebuild brings one shard up to a peer's position by merging in the peer's rows.
 //
-// It deletes nothing, and the shard goes on serving the versions that it had. The target is the position at
+// It deletes nothing until its end, and the shard goes on serving the versions that it had. The target is the position at
 // the first page. No peer takes a snapshot: one that has reached the target, and collected nothing past it, has
 // every row that a read from there on needs, and its later rows are what the log will write anyway. So each
 // page may come from any such peer. The position moves only at the end, so a rebuild may be abandoned at any point.
@@ -69,6 +97,8 @@ type Rebuild struct {
 	asked     *position // the one whose term the last request asked for
 	collected uint64    // the most that any page's peer had
 	page      []byte
+	first     *position // the shard's, when the first page was added
+	ghosts    []ghost
 }
 
 // NewRebuild starts to rebuild a shard.
@@ -79,7 +109,11 @@ func (r *Replica) NewRebuild(shard uint32) *Rebuild {
 // Request returns the request for the next page.
 func (b *Rebuild) Request() *pb.CopyRequest {
 	b.asked = cmp.Or(b.target, b.shard.at.Load(), &position{})
-	return &pb.CopyRequest{Shard: b.shard.number, Page: b.page, Index: b.asked.index}
+	request := &pb.CopyRequest{Shard: b.shard.number, Page: b.page, Index: b.asked.index}
+	if b.asked.index == 0 && b.replica.upgraded() && b.replica.hasNoNames(b.shard) || b.target != nil && b.target.wholeFrom > 0 {
+		request.CurrentAt = new(b.asked.wholeFrom)
+	}
+	return request
 }
 
 // Target returns the index that the shard will have, or 0 before the first page is added.
@@ -115,14 +149,27 @@ func (b *Rebuild) Missing(page *pb.CopyReply) (missing []*pb.Piece, err error) {
 
 // Add merges in a page, and reports whether it was the last. After an error, the rebuild is where it was.
 func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
+	if err := b.addRows(page); err != nil {
+		return false, err
+	} else if err := b.findGhosts(page); err != nil {
+		return false, err
+	} else if len(page.NextPage) > 0 {
+		b.page = page.NextPage
+		return false, nil
+	}
+	err = b.arrive()
+	return err == nil, err
+}
+
+func (b *Rebuild) addRows(page *pb.CopyReply) (err error) {
 	r, s := b.replica, b.shard
 	if page.State == nil || len(page.Keys) != len(page.Values) {
-		return false, errors.New("the peer sent a malformed page")
+		return errors.New("the peer sent a malformed page")
 	}
 	batch := r.db.NewBatchWithSize(2 * storeapi.PageSize)
 	for i, key := range page.Keys {
 		if err := b.dropCollected(batch, key, page.Values[i]); err != nil {
-			return false, errors.Join(err, batch.Close())
+			return errors.Join(err, batch.Close())
 		}
 		_ = batch.Set(key, page.Values[i], nil)
 	}
@@ -146,23 +193,15 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 		err = ErrOvertaken
 	}
 	if err != nil {
-		return false, errors.Join(err, batch.Close())
+		return errors.Join(err, batch.Close())
 	} else if err := r.commit(batch); err != nil {
-		return false, err
+		return err
 	}
-	b.target, b.collected = target, max(b.collected, peer.collected)
-	if len(page.NextPage) > 0 {
-		b.page = page.NextPage
-		return false, nil
-	} else if err := r.loadImports(s); err != nil {
-		return false, err
+	b.target, b.collected, b.first, s.nextCopied = target, max(b.collected, peer.collected), cmp.Or(b.first, at), page.NextPage
+	if bytes.Compare(b.page, tableKey(s.number, tableImports+1)) < 0 {
+		return r.loadImports(s)
 	}
-	reached := *target
-	reached.collected, reached.tenure = max(at.collected, b.collected), at.tenure
-	reached.horizon = max(reached.horizon, reached.collected)
-	s.receipts.forget()
-	r.move(s, &reached, func() { s.forget(reached.version) })
-	return true, nil
+	return nil
 }
 
 // dropCollected deletes the output and kept changes of a run whose receipt is being replaced by one that no longer names them.

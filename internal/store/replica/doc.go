@@ -60,14 +60,16 @@
 //   - "i" {serial (8)}: the version that published the import (8).
 //   - "m" {mailbox, number (8)}: the message.
 //   - "n" {space (1), name, 1 for a directory or else 0, ^version (8), import's serial or 0 (8)}: VersionsReply.Change.
-//   - "r" {run id, as it is}: End, without its commit.
+//   - "r" {run id, as it is}: End, without its commit. An abridged one has no id or version, and its fork counts back from its head.
 //   - "t" {the next term's first index (8)}: StampedTerm, for each leader's term but the last 32.
 //   - "u" {serial (8), ordinal (4), piece (4)}: segment, offset, length (4 each) of a committed piece.
 //   - "v" {the same}: the same, of a piece that has been staged since before the last flush.
 //   - "w" {path, ^version (8), part (8)}: 64 KiB of a merged file. Part 0 is empty and says that all are there.
+//   - "x" {trait (1), tenant or no text, block (8)}: the gaps, as varints, between the heads in that block at which such runs ended.
+//   - "x" {0xff, a stamp with its top bit inverted (8), block (8)}: empty. "x" alone: the first indexed block and the one after the last (8 each).
 //
-// In "n", a path is two texts: its directory and its last name. Tables "u", "v" and "w" differ between replicas. The
-// key 0xffff holds a StoreState: the format number (2), each shard's position, and where in the segments a restart
+// In "n", a path is two texts: its directory and its last name. Tables "u" to "x" differ between replicas. The
+// key 0xffff holds a StoreState: the format number (3, or 2 until every node is upgraded), each shard's position, and where in the segments a restart
 // looks for staged pieces, and whether damage is being mended. A store also opens format 1, which had no links or
 // deltas, and refuses any other. 0xffff and a segment's number (4) holds that segment's synced size (4), written no
 // later than any row that points into it.
@@ -79,8 +81,9 @@
 //
 // # Merged files
 //
-// An edit is one row with its splices. Content is put together when it is read, from the body or from a checkpoint in
-// "w".
+// An edit is one row with its splices. Content is put together when it is read, from the body, a checkpoint in "w"
+// or a fold. A fold is rows in "n" that follow an edit's, with serials from 1<<63 on: 64 KiB each of the file after that edit.
+// The last has the highest serial, and holds the entry's version and base version (8 each).
 //
 // # Invariants
 //
@@ -99,4 +102,6 @@
 //  6. The durable index that a store reports covers rows and bodies. The log is trimmed only below a majority's.
 //  7. A copy, a collection, a checkpoint or a read fails if its shard is dropped meanwhile, even if the shard is given
 //     back.
+//  8. What a collection frees changes no read at or above the horizon, but for the version of a name that is missing
+//     and the details of a receipt. So replicas that have freed different things audit alike, and can copy from each other.
 package replica

@@ -17,3 +17,33 @@ func (r *Replica) IsCached(path string) bool {
 
 // PendingImports counts the imports that are kept in memory, once for each shard.
 func (r *Replica) PendingImports() int { return len(r.pending.imports) }
+
+// BuiltBytes returns how much the kept versions of a merged file take.
+func (r *Replica) BuiltBytes(path string) int64 { return r.merged.buildsOf(path, 0).bytes.Load() }
+
+// SavedFormat returns the format that another program would find.
+func (r *Replica) SavedFormat() uint32 {
+	state := &pb.StoreState{}
+	_, _ = r.getMessage(stateKey, state)
+	return state.Format
+}
+
+// IndexRows counts the rows of the index of history.
+func (r *Replica) IndexRows() (rows int) {
+	for _, s := range r.shards {
+		_ = r.scanPrefix(tableKey(s.number, tableIndex), nil, func(_, _ []byte) (bool, error) {
+			rows++
+			return true, nil
+		})
+	}
+	return rows
+}
+
+// IndexBytes returns about how much of the disk the index of history takes.
+func (r *Replica) IndexBytes() (total uint64) {
+	for _, s := range r.shards {
+		size, _ := r.db.EstimateDiskUsage(tableKey(s.number, tableIndex), tableKey(s.number, tableIndex+1))
+		total += size
+	}
+	return total
+}

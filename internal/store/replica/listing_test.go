@@ -10,6 +10,9 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
+// fromRows is a page that starts before every name. No later page comes from memory.
+var fromRows = []byte{0}
+
 func TestAListingFromMemoryIsTheOneInTheRows(t *testing.T) {
 	for seed := range uint64(8) {
 		log, random := storetest.NewLog(seed), rand.New(rand.NewPCG(seed, 3))
@@ -22,7 +25,7 @@ func TestAListingFromMemoryIsTheOneInTheRows(t *testing.T) {
 				request := &pb.ListRequest{Prefix: dir, Shard: uint32(keys.ShardOfName(dir, storetest.Shards))}
 				request.Version = log.Head() - random.Uint64N(min(log.Head()+1, 5))
 				got := must(d.List(request)).Entries
-				request.Removed = true
+				request.Removed, request.Page = true, fromRows
 				want := slices.DeleteFunc(must(d.List(request)).Entries, func(e *pb.Entry) bool { return e.Kind == pb.Entry_MISSING })
 				if !slices.EqualFunc(got, want, (*pb.Entry).EqualVT) {
 					t.Fatalf("seed %d: at version %d, %q has %v and not %v", seed, request.Version, dir, got, want)

@@ -49,7 +49,7 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 // writeThrough gathers what show will do to a shard's cache and change log.
 func (a *applier) writeThrough(s *shard, c nameChange, version uint64) {
 	if c.name.space == pb.Space_PATHS {
-		a.changing[s.number] = append(a.changing[s.number], changeOf(c.name.text, version))
+		a.changing[s.number].add(c.name.text, version)
 	}
 	if c.creates || c.op == pb.Mutation_ADD_DIR {
 		a.evicted = append(a.evicted, sightingOf(s, name{rosters, keys.Parent(c.name.text)}))

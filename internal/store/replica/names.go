@@ -95,10 +95,13 @@ func (r *Replica) groups(s *shard, lower, upper []byte, version uint64, removed 
 		return err
 	}
 	var done []byte
+	stepped := false // a deleted name mostly has one older row, and a step costs far less than a seek
 	for more := rows.First(); more; {
 		group, filed, serial := splitNameKey(rows.Key())
 		from, visible := s.visibleFrom(filed, serial)
 		switch {
+		case bytes.Equal(group, done) && !stepped:
+			more, stepped = rows.Next(), true
 		case bytes.Equal(group, done):
 			more = rows.SeekGE(successor(group))
 		case filed > version:
@@ -110,7 +113,7 @@ func (r *Replica) groups(s *shard, lower, upper []byte, version uint64, removed 
 			if row, err = parseChange(rows.Value(), from); err != nil {
 				return errors.Join(err, rows.Close())
 			}
-			done = append(done[:0], group...)
+			done, stepped = append(done[:0], group...), false
 			more = (row.Entry.Kind == pb.Entry_MISSING && !removed || visit(done, row.Entry)) && rows.Next()
 		}
 	}

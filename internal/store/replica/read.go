@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/delta"
@@ -41,6 +42,8 @@ func (s *shard) covers(oldest, newest uint64) error {
 		return BehindError{s.number}
 	case oldest < at.horizon:
 		return fmt.Errorf("%w: it starts at version %d", storeapi.ErrCollected, at.horizon)
+	case oldest < at.wholeFrom:
+		return ErrPartial
 	}
 	return nil
 }
@@ -61,13 +64,26 @@ func (r *Replica) reading(number int, oldest, newest uint64, read func(*shard) e
 	return cmp.Or(s.covers(oldest, newest), err)
 }
 
-// List answers a ListRequest.
+// List answers a ListRequest. The reply's entries may be shared, and must not be changed.
 func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
+	reply := &pb.ListReply{Changes: r.pathChanges(request.ChangesAfter)}
+	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {
+		if request.Space == pb.Space_PATHS && request.After == "" && len(request.Page) == 0 && !request.Content {
+			return r.listDirectory(s, request, reply)
+		}
+		return r.listRows(s, request, reply)
+	})
+}
+
+func (r *Replica) listRows(s *shard, request *pb.ListRequest, reply *pb.ListReply) error {
 	prefix := appendPartialText(spaceKey(request.Shard, request.Space), request.Prefix)
 	if request.Space == pb.Space_PATHS {
 		prefix = append(prefix, 0)
+		if err := r.reveal(prefix); err != nil {
+			return err
+		}
 	}
-	lower := later(prefix, request.Page)
+	lower, size := later(prefix, request.Page), 0
 	if request.After != "" {
 		after := request.After
 		if request.Space == pb.Space_PATHS {
@@ -75,40 +91,31 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 		}
 		lower = later(lower, successor(groupKey(request.Shard, request.Space, after, true)))
 	}
-	reply, size := &pb.ListReply{Changes: r.pathChanges(request.ChangesAfter)}, 0
-	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {
-		if request.Space == pb.Space_PATHS && request.After == "" && len(request.Page) == 0 && !request.Content && !request.Removed {
-			entries, cached, err := r.listCached(s, request.Prefix, request.Version)
-			if reply.Entries = entries; cached || err != nil {
-				return err
-			}
+	return r.groups(s, lower, successor(prefix), request.Version, request.Removed, func(group []byte, entry *pb.Entry) bool {
+		if size >= storeapi.PageSize {
+			reply.NextPage = bytes.Clone(group)
+			return false
 		}
-		if request.Space == pb.Space_PATHS {
-			if err := r.reveal(prefix); err != nil {
-				return err
-			}
+		if nameEntry(group, entry); !request.Content {
+			entry.Content, entry.HasContent = nil, false
+		} else if isSmall(entry) && !entry.HasContent {
+			content, err := r.readFile(s, "", entry, 0, entry.Size) // only a merged file needs its path
+			entry.Content, entry.HasContent = content, err == nil
 		}
-		return r.groups(s, lower, successor(prefix), request.Version, request.Removed, func(group []byte, entry *pb.Entry) bool {
-			if size >= storeapi.PageSize {
-				reply.NextPage = bytes.Clone(group)
-				return false
-			}
-			if _, entry.Name = parseGroup(group); request.Space == pb.Space_PATHS {
-				entry.Name = lastName(entry.Name)
-			}
-			if entry.Kind == pb.Entry_MISSING && group[len(group)-1] == 1 {
-				entry.Mode = syscall.S_IFDIR
-			}
-			if !request.Content {
-				entry.Content, entry.HasContent = nil, false
-			} else if isSmall(entry) && !entry.HasContent {
-				content, err := r.readFile(s, "", entry, 0, entry.Size) // only a merged file needs its path
-				entry.Content, entry.HasContent = content, err == nil
-			}
-			reply.Entries, size = append(reply.Entries, entry), size+entry.SizeVT()
-			return true
-		})
+		reply.Entries, size = append(reply.Entries, entry), size+entry.SizeVT()
+		return true
 	})
+}
+
+// nameEntry makes a group's entry into one of a listing.
+func nameEntry(group []byte, entry *pb.Entry) {
+	var space pb.Space
+	if space, entry.Name = parseGroup(group); space == pb.Space_PATHS {
+		entry.Name = lastName(entry.Name)
+	}
+	if entry.Kind == pb.Entry_MISSING && group[len(group)-1] == 1 {
+		entry.Mode = syscall.S_IFDIR
+	}
 }
 
 // Read answers a ReadRequest, with a page at most.
@@ -124,7 +131,7 @@ func (r *Replica) Read(request *pb.ReadRequest) (*pb.ReadReply, error) {
 			reply.Data, err = r.readBody(request.Shard, body, offset, length)
 		}
 		if errors.Is(err, ErrBehind) {
-			if receipt, _ := r.Receipt(&pb.ReceiptRequest{Run: request.Run}); receipt.GetEnd().GetCollected() && receipt.End.Serial == body.Serial {
+			if receipt, _ := r.Receipt(&pb.ReceiptRequest{Run: request.Run}); receipt.GetEnd().GetCollected() && cmp.Or(receipt.End.Serial, body.Serial) == body.Serial {
 				err = storeapi.ErrCollected
 			}
 		}
@@ -138,6 +145,10 @@ func (r *Replica) Read(request *pb.ReadRequest) (*pb.ReadReply, error) {
 			missing := fmt.Errorf("%w: version %d did not write %q", storeapi.ErrInvalid, request.Version, request.Path)
 			return cmp.Or(s.covers(request.Version, request.Version), missing)
 		}
+		if request.Key != "" {
+			reply.Excerpt, err = r.excerpt(s, request.Path, file, request.Key)
+			return err
+		}
 		offset, length := clamp(file.Size)
 		reply.Data, err = r.readFile(s, request.Path, file, offset, length)
 		return err
@@ -148,7 +159,7 @@ func (r *Replica) Read(request *pb.ReadRequest) (*pb.ReadReply, error) {
 func (r *Replica) readFile(s *shard, path string, file *pb.Entry, offset, length uint64) ([]byte, error) {
 	switch {
 	case file.Edits > 0:
-		content, err := r.mergedContent(s, path, file)
+		content, err := r.mergedContent(s, path, file, true)
 		if err != nil {
 			return nil, err
 		}
@@ -185,6 +196,9 @@ func (r *Replica) readRewritten(s *shard, body *pb.Body) ([]byte, error) {
 func (r *Replica) Versions(request *pb.VersionsRequest) (*pb.VersionsReply, error) {
 	reply, size := &pb.VersionsReply{}, 0
 	return reply, r.reading(keys.ShardOfPath(request.Path, len(r.shards)), anyAge, request.Version, func(s *shard) error {
+		if request.After+1 < s.at.Load().partialBelow() {
+			return ErrPartial
+		}
 		return r.changes(s, groupKey(s.number, pb.Space_PATHS, request.Path, false), request.Version, func(row *change) bool {
 			if row.Entry.Version <= request.After {
 				return false
@@ -223,18 +237,27 @@ func (r *Replica) History(request *pb.HistoryRequest) (*pb.HistoryReply, error) 
 		if s.at.Load().index < request.Index {
 			return BehindError{s.number}
 		}
-		lower := later(historyKey(s.number, request.First), request.Page)
-		return r.scan(lower, historyKey(s.number, request.Last+1), func(key, value []byte) (bool, error) {
+		ranges, err := r.selected(s, request.Only, versionRange{request.First, request.Last})
+		var receipt api.Receipt
+		visit := func(key, value []byte) (bool, error) {
 			if committed := key[tablePrefix+8] == 0; !committed && !request.Uncommitted {
 				return true, nil
 			} else if size >= storeapi.PageSize {
 				reply.NextPage = bytes.Clone(key)
 				return false, nil
+			} else if request.Only != nil && len(reply.Ends)+len(request.Page) > 0 {
+				if err := decodeListed(value, &receipt); err != nil || !storeapi.Selects(request.Only, &receipt) {
+					return true, err
+				}
 			}
 			end := &pb.End{}
 			reply.Ends, size = append(reply.Ends, end), size+len(value)
 			return true, end.UnmarshalVT(value)
-		})
+		}
+		for ; len(ranges) > 0 && reply.NextPage == nil && err == nil; ranges = ranges[1:] {
+			err = r.scan(later(historyKey(s.number, ranges[0].first), request.Page), historyKey(s.number, ranges[0].last+1), visit)
+		}
+		return err
 	})
 }
 

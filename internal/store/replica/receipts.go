@@ -168,6 +168,7 @@ func (r *Replica) Receipt(request *pb.ReceiptRequest) (*pb.ReceiptReply, error) 
 	} else if !found {
 		end = nil
 	}
+	completeReceipt(request.Run, end)
 	return &pb.ReceiptReply{End: end, Index: at.index}, err
 }
 

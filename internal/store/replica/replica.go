@@ -13,13 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/branchyard/branchyard/internal/base/cache"
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
-
-// Format 1 is format 2 without links or deltas, so it opens as it is.
-const oldestFormat, format = 1, 2
 
 // Files are no smaller or larger than these amounts of Options.SpareBytes make them.
 const leastSpare, mostSpare = 1 << 20, 256 << 20
@@ -45,16 +43,18 @@ func (BehindError) Unwrap() error { return ErrBehind }
 type Options struct {
 	// Shards is the number of shards in the cluster.
 	Shards int
-	// MemoryBytes is about how much the caches and write buffers may hold together.
+	// MachineBytes is the memory that the process may use, by which the caches and write buffers are sized.
+	MachineBytes int64
+	// MemoryBytes, if set, is about how much they may hold together on a small machine.
 	MemoryBytes int64
-	// NameBytes is how much the cache of current entries may hold, if that is more than its half of MemoryBytes.
-	NameBytes int64
 	// SpareBytes is the room that a full disk has left. Freeing space takes some, so on a small disk files are made to fit it.
 	SpareBytes int64
 	// SegmentBytes is the size at which a segment is closed.
 	SegmentBytes uint32
 	// CopyBytes is about the size of a page that a peer copies.
 	CopyBytes int
+	// LongHistory is how many versions a shard may keep and still be copied in one pass.
+	LongHistory uint64
 	// Seed keeps the layout of the caches from those who choose names.
 	Seed uint64
 	// Incarnation is the replica's first. It must be random, and new each time.
@@ -71,11 +71,14 @@ type Replica struct {
 	staged   staged
 	damage   damage
 	merged   merged
+	listings listings
 	broken   atomic.Bool // Pebble found damage
 
 	incarnation atomic.Uint64
+	format      atomic.Uint32 // the one that is saved
 
 	copyBytes              int
+	longHistory            uint64
 	deferLimit             int64 // bytes, for each shard
 	nameBytes, filterBytes int64 // for all the shards that the store holds
 	filterWords            int64 // guarded by writing: the most for each shard
@@ -85,7 +88,7 @@ type Replica struct {
 	writing   sync.Mutex     // held by whoever writes rows
 	indexed   location       // guarded by writing: as in StoreState
 	dirty     bool           // guarded by writing: there is something for Sync to do
-	changing  [][]pathChange // guarded by writing: for each shard, the paths that the batch in hand changes
+	changing  []changeList   // guarded by writing: for each shard, the paths that the batch in hand changes
 	listed    []rowList      // guarded by writing: for each shard, the rows that the batch in hand will defer
 	unlisted  []shardDir     // guarded by caching: those whose rosters Warm should load
 	pending   pendingImports // guarded by writing
@@ -95,6 +98,8 @@ type Replica struct {
 // A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.
 type position struct {
 	index, version, horizon, oldestLive, collected, stamp, tenure uint64
+
+	wholeFrom uint64 // zero unless the shard is partial
 
 	terms []*pb.StampedTerm // never changed in place
 }
@@ -108,12 +113,15 @@ func (p *position) sameTenure(earlier *position) bool {
 func (p position) state(shard uint32) *pb.ShardState {
 	return &pb.ShardState{
 		Shard: shard, Index: p.index, Version: p.version, Horizon: p.horizon, OldestLiveSerial: p.oldestLive, Collected: p.collected,
-		Stamp: p.stamp, Terms: p.terms,
+		Stamp: p.stamp, Terms: p.terms, WholeFrom: p.wholeFrom,
 	}
 }
 
 func positionOf(s *pb.ShardState) position {
-	return position{index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected, stamp: s.Stamp, terms: s.Terms}
+	return position{
+		index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected,
+		stamp: s.Stamp, terms: s.Terms, wholeFrom: s.WholeFrom,
+	}
 }
 
 // A shard is what memory holds of one shard. Only the holder of Replica.writing changes its position.
@@ -129,6 +137,7 @@ type shard struct {
 	// divergedAt is a position that the next batch did not follow.
 	divergedAt atomic.Pointer[position]
 	drops      uint64 // guarded by Replica.writing
+	nextCopied []byte // likewise: the key at which the last rebuild goes on
 
 	deferred deferred
 	receipts receipts
@@ -142,14 +151,16 @@ type shard struct {
 
 // Open opens or creates a replica in dir.
 func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
-	memory, spare := cmp.Or(options.MemoryBytes, 1<<30), min(max(cmp.Or(options.SpareBytes, mostSpare), leastSpare), mostSpare)
+	budget := budgetFor(options)
+	memory, spare := budget.working, min(max(cmp.Or(options.SpareBytes, mostSpare), leastSpare), mostSpare)
 	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]location{}}, merged: newMerged(memory / 4)}
-	r.copyBytes = cmp.Or(options.CopyBytes, storeapi.PageSize)
+	r.copyBytes, r.longHistory = cmp.Or(options.CopyBytes, storeapi.PageSize), cmp.Or(options.LongHistory, longHistory)
 	r.incarnation.Store(options.Incarnation)
-	r.nameBytes, r.filterBytes = max(memory/2, options.NameBytes), memory/8
+	r.nameBytes, r.filterBytes = budget.names, budget.filters
 	r.deferLimit, r.listed = memory/32/int64(options.Shards), make([]rowList, options.Shards)
+	r.listings.recent = cache.New[listingKey, keptListing](memory / 16)
 	r.pending = newPendingImports(memory)
-	r.changing = make([][]pathChange, options.Shards)
+	r.changing = make([]changeList, options.Shards)
 	for number := range uint32(options.Shards) {
 		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, 0, options.Seed)})
 		r.shards[number].deleted.Store(anyAmount)
@@ -162,7 +173,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	if r.segments, err = openSegments(fs, bodies, cmp.Or(options.SegmentBytes, uint32(spare))); err != nil {
 		return nil, err
 	}
-	if r.db, err = pebble.Open(rows, r.pebbleOptions(fs, memory, spare, cmp.Or(options.Log, slog.New(slog.DiscardHandler)))); err != nil {
+	if r.db, err = pebble.Open(rows, r.pebbleOptions(fs, budget, spare, cmp.Or(options.Log, slog.New(slog.DiscardHandler)))); err != nil {
 		// The system's refusals pass. Anything else is about what the files hold, or a file that is gone.
 		if errno := syscall.Errno(0); !errors.As(err, &errno) || errno == syscall.ENOENT {
 			err = fmt.Errorf("%w: %w", ErrDamagedRows, err)
@@ -179,12 +190,12 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 }
 
 func (r *Replica) load() error {
-	state := &pb.StoreState{Format: format, ShardCount: uint32(len(r.shards))}
+	state := &pb.StoreState{Format: sharedFormat, ShardCount: uint32(len(r.shards))}
 	if _, err := r.getMessage(stateKey, state); err != nil {
 		return err
 	}
-	if state.Format < oldestFormat || state.Format > format {
-		return fmt.Errorf("the store's data has format %d, and this program reads formats %d to %d", state.Format, oldestFormat, format)
+	if err := r.adoptFormat(state.Format); err != nil {
+		return err
 	}
 	if int(state.ShardCount) != len(r.shards) {
 		return fmt.Errorf("the store's data is split into %d shards, and the cluster has %d", state.ShardCount, len(r.shards))
@@ -194,7 +205,7 @@ func (r *Replica) load() error {
 		s.at.Store(&at)
 		s.settled.Store(&at)
 		s.forget(0)
-		s.durable.Store(at.index)
+		s.durable.Store(at.durableIndex())
 		if err := r.loadImports(s); err != nil {
 			return err
 		}
@@ -323,7 +334,7 @@ func (r *Replica) move(s *shard, to *position, update func()) {
 // A batch without an index cannot fail to take a key, which is why callers drop those errors.
 func (r *Replica) commit(batch *pebble.Batch) error {
 	defer batch.Close()
-	state := &pb.StoreState{Format: format, ShardCount: uint32(len(r.shards)), IndexedSegment: r.indexed.segment, IndexedOffset: r.indexed.offset}
+	state := &pb.StoreState{Format: r.format.Load(), ShardCount: uint32(len(r.shards)), IndexedSegment: r.indexed.segment, IndexedOffset: r.indexed.offset}
 	for _, s := range r.shards {
 		if at := s.settled.Load(); at != nil {
 			state.Shards = append(state.Shards, at.state(s.number))
@@ -362,7 +373,7 @@ func (r *Replica) Sync() (err error) {
 	}
 	for number, s := range r.shards {
 		if s.at.Load().sameTenure(flushed[number]) {
-			s.durable.Store(flushed[number].index)
+			s.durable.Store(flushed[number].durableIndex())
 		}
 	}
 	return nil

@@ -36,6 +36,8 @@ type disk struct {
 	*replica.Replica
 	fs  *vfs.MemFS
 	log *storetest.Log
+
+	ignoresHorizon bool
 }
 
 func openOn(fs vfs.FS) *replica.Replica {
@@ -67,7 +69,12 @@ func (d *disk) feed(shards ...uint32) *replica.Feed {
 	}
 	set, reply := must(logfeed.NewSet(storetest.Shards, shards)), &pb.FeedReply{ThroughIndex: uint64(len(d.log.Entries))}
 	for index := request.FromIndex; index <= reply.ThroughIndex; index++ {
-		reply.Entries = append(reply.Entries, &pb.FeedEntry{Index: index, Batch: must(set.Cut(must(d.log.Entries[index-1].Batch.MarshalVT())))})
+		batch := d.log.Entries[index-1].Batch
+		if d.ignoresHorizon {
+			batch = batch.CloneVT()
+			batch.Horizon = 0
+		}
+		reply.Entries = append(reply.Entries, &pb.FeedEntry{Index: index, Batch: must(set.Cut(must(batch.MarshalVT())))})
 	}
 	return must(replica.NewFeed(request, reply))
 }

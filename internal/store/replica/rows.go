@@ -24,6 +24,7 @@ const (
 	tablePieces      = 'u' // serial, ordinal, number: the location of a committed piece
 	tableStaged      = 'v' // the same, for a piece that has been staged for a while
 	tableCheckpoints = 'w' // path, ^version, part: a merged file's content
+	tableIndex       = 'x' // trait, tenant, block: the heads at which such runs ended
 )
 
 // stateKey sorts after every shard.

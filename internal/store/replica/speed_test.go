@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/storetest"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -51,6 +52,9 @@ func newLoad(b *testing.B) *load {
 	for n := range files {
 		l.paths = append(l.paths, benchPath(n))
 	}
+	for must(l.Warm()) {
+		continue
+	}
 	return l
 }
 
@@ -80,6 +84,11 @@ func (l *load) commitGroup(choose func() int) {
 	reply := &pb.FeedReply{ThroughIndex: l.index, Entries: []*pb.FeedEntry{{Index: l.index, Batch: must(batch.MarshalVT())}}}
 	must(l.Apply(must(replica.NewFeed(&pb.FeedRequest{FromIndex: l.index, Shards: l.shards}, reply))))
 	ok(l.Settle())
+	if l.index%128 == 0 { // about once a second, as a store does
+		for must(l.Index()) {
+			continue
+		}
+	}
 }
 
 func BenchmarkStageAndApply(b *testing.B) {
@@ -106,4 +115,29 @@ func BenchmarkLookup(b *testing.B) {
 		must(l.Lookup(request))
 	}
 	reportCPU(b, start, 1)
+}
+
+// BenchmarkIndex indexes blocks in which many tenants take turns.
+func BenchmarkIndex(b *testing.B) {
+	for _, tenants := range []int{40, 1000} {
+		b.Run(fmt.Sprint(tenants), func(b *testing.B) {
+			log := storetest.NewLog(1)
+			d := &disk{Replica: openOn(vfs.NewMem()), log: log}
+			for range b.N + 1 {
+				log.AddRuns(keys.HistoryBlock, func() *api.Receipt {
+					return &api.Receipt{Tenant: fmt.Sprint("tenant-", rand.IntN(tenants)), Outcome: api.Committed}
+				})
+			}
+			d.apply()
+			ok(d.Sync())
+			start := cpuTime()
+			for must(d.Index()) {
+				continue
+			}
+			ok(d.FlushMemtable())
+			reportCPU(b, start, keys.HistoryBlock)
+			b.ReportMetric(float64(d.IndexBytes())/float64(log.Head()), "bytes/commit")
+			ok(d.Close())
+		})
+	}
 }

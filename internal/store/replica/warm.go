@@ -93,6 +93,7 @@ func (r *Replica) warm(s *shard, from []byte, version uint64) (next []byte, err 
 		if entry.Kind == pb.Entry_MISSING {
 			return true
 		}
+		r.merged.watch(path, entry)
 		n := name{pb.Space_PATHS, path}
 		c := newCurrent(n, entry)
 		if piece, staged := c.piece(s.number); staged {

@@ -24,7 +24,7 @@ const (
 
 // owing returns what the branch must have borrowed to hold more bytes besides what it holds.
 func (s *space) owing(more int64) int64 {
-	held := s.memory + s.drafts - s.sharedBytes + s.copiedBytes + s.retained + s.values + s.searches + s.dropped + s.waiting + max(0, s.names-freeNames)
+	held := s.memory + s.drafts - s.unfetched - s.sharedBytes + s.copiedBytes + s.retained + s.values + s.searches + s.dropped + s.waiting + max(0, s.names-freeNames)
 	return (max(0, held+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
 }
 

@@ -145,6 +145,11 @@ func (s ropeSnapshot) Lookup(ctx context.Context, paths []string, _ bool) ([]*pb
 	return found, err
 }
 
+// Excerpt gives none, as for a file that has no edits.
+func (ropeSnapshot) Excerpt(context.Context, string, *pb.Entry, string) (*pb.Excerpt, error) {
+	return nil, nil
+}
+
 func (s ropeSnapshot) Rope(context.Context, string, *pb.Entry) (rope.Rope, error) {
 	s.cache.content = s.cache.content.Splice(0, 1, s.cache.content.Slice(0, 1))
 	return s.cache.content, nil

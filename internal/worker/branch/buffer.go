@@ -38,6 +38,7 @@ type space struct {
 	names                            int64 // of its entries
 	dropped                          int64 // of the copies of dropped writes
 	waiting                          int64 // that queries have afforded, and need once a store answers
+	unfetched                        int64 // of drafts, the bases of partial ones
 	borrowed                         int64 // from the share
 	// The drafts whose bases the pool counts, and the size of those bases.
 	shared      map[*merge.Draft]bool
@@ -49,13 +50,18 @@ type space struct {
 	spill  Spill
 	blocks int64   // how many the spill file has
 	free   []int64 // offsets of unused blocks
+	// adopted are closed with the spill file, and savedBlocks is how many of its blocks they have spared.
+	adopted     []Saved
+	savedBlocks int64
 }
 
 func spaceLimit(tenant *api.Tenant) int64 {
 	return int64(min(cmp.Or(tenant.GetScratchBytes(), limits.CommitBytes), 1<<62))
 }
 
-func (s *space) used() int64 { return s.memory + s.drafts + (s.blocks-int64(len(s.free)))*blockSize }
+func (s *space) used() int64 {
+	return s.memory + s.drafts + (s.blocks+s.savedBlocks-int64(len(s.free)))*blockSize
+}
 
 func (s *space) check(more int64) error {
 	return withErrno(limits.Check("the size of the files written in the workspace", s.used()+more, s.limit), syscall.ENOSPC)
@@ -101,19 +107,25 @@ func (s *space) close() {
 	if s.spill != nil {
 		s.spill.Close()
 	}
+	for _, saved := range s.adopted {
+		saved.Close()
+	}
 }
 
-// buffer is a growable run of bytes, either all in memory or all in blocks. It has no holes.
+// buffer is a growable run of bytes, all in memory, all in blocks or all saved. It has no holes.
 type buffer struct {
 	size   int64
 	memory []byte
 	blocks []block
+	saved  *savedBytes
 	lent   bool // a cache may hold the memory, so it is copied before a write
 }
 
 // read fills p, which must lie inside the buffer.
 func (b *buffer) read(s *space, p []byte, offset int64) error {
-	if len(b.blocks) == 0 {
+	if b.saved != nil {
+		return b.saved.read(p, offset)
+	} else if len(b.blocks) == 0 {
 		copy(p, b.memory[offset:])
 		return nil
 	}
@@ -135,7 +147,11 @@ func (b *buffer) write(s *space, p []byte, offset int64) error {
 
 // put writes p at or before the buffer's end.
 func (b *buffer) put(s *space, p []byte, offset int64) error {
-	if b.lent {
+	if b.saved != nil {
+		if err := b.unshare(s); err != nil {
+			return err
+		}
+	} else if b.lent {
 		b.memory, b.lent = slices.Clone(b.memory), false
 	}
 	end := offset + int64(len(p))
@@ -204,10 +220,13 @@ func (b *buffer) resize(s *space, size int64) error {
 
 // cut shortens the buffer, and gives back what it no longer needs.
 func (b *buffer) cut(s *space, size int64) {
-	if len(b.blocks) == 0 {
+	switch {
+	case b.saved != nil:
+		s.savedBlocks -= int64(blocksFor(b.size) - blocksFor(size))
+	case len(b.blocks) == 0:
 		s.memory -= b.size - size
 		b.memory = append([]byte(nil), b.memory[:size]...)
-	} else {
+	default:
 		s.giveBack(b.blocks[blocksFor(size):])
 		b.blocks = b.blocks[:blocksFor(size)]
 	}

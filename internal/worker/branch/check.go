@@ -21,7 +21,17 @@ import (
 // This branch stays as it is, ready for another check, and must outlive the new one. The error is a *Conflict
 // if this branch's own reads are stale. The guard needs a Judge.
 func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard) (*Branch, error) {
+	return forCheck(ctx, b, world, guard, b.options)
+}
+
+// Twin is ForCheck for a branch that will not commit. It has a read quota of its own, so it may be used beside others.
+func Twin(ctx context.Context, world World, guard Guard, b *Branch) (*Branch, error) {
 	options := b.options
+	options.Counted, options.UsesMailbox = map[keys.Key]struct{}{}, nil
+	return forCheck(ctx, b, world, guard, options)
+}
+
+func forCheck(ctx context.Context, b *Branch, world World, guard Guard, options Options) (*Branch, error) {
 	options.Guard, options.Operator = guard, false
 	c := New(ctx, world, options)
 	c.mu.Lock()
@@ -76,7 +86,7 @@ func (b *Branch) inherit(from *Branch) error {
 			b.sealed.spared[e] = true
 		}
 		if old.changed && !old.dir && e.isDir() {
-			b.set(e, nil, false)
+			b.setAgain(e, nil, false)
 		}
 	}
 	// The files are written again now, in their order, as a checkout would write them.
@@ -84,7 +94,7 @@ func (b *Branch) inherit(from *Branch) error {
 		var err error
 		switch m.Op {
 		case pb.Mutation_DELETE_FILE:
-			b.set(b.paths[m.Key], nil, false)
+			b.setAgain(b.paths[m.Key], nil, false)
 		case pb.Mutation_PUT_FILE, pb.Mutation_EDIT_FILE:
 			err = b.inheritFile(from, m)
 		default:
@@ -131,7 +141,7 @@ func (b *Branch) grantedToCheck() map[string]bool {
 func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {
 	e, old := b.paths[m.Key], from.paths[m.Key].file
 	f := &file{mode: old.mode, byEntry: old.byEntry}
-	b.set(e, f, false)
+	b.setAgain(e, f, m.Age.GetFillsTarget())
 	b.takeAge(f, m.Age.GetBuilt(), filetime.Carried(m.Age, m.MtimeNs))
 	f.revision = old.revision
 	e.tracked, e.replaced, f.edit = true, from.paths[m.Key].replaced, m.Edit
@@ -187,7 +197,7 @@ func (b *Branch) dropEmptiedDirs() error {
 		names, err := b.names(dir.path)
 		if err == nil && len(names) == 0 {
 			if dir, err = b.resolve(dir.path, strict); err == nil {
-				b.set(dir, nil, false)
+				b.setAgain(dir, nil, false)
 			}
 		}
 		if err != nil {

@@ -50,13 +50,13 @@ func (b *Branch) formatOf(path string) string {
 	return format.OfFile(baseName(path))
 }
 
-// draftOf returns the draft that holds a regular file's content, making one if need be.
+// draftOf returns the whole draft that holds a regular file's content, making one if need be.
 func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 	if f.isLink() {
 		return nil, syscall.EINVAL
 	}
 	if f.draft != nil && f.draftFor == f.entry {
-		return f.draft, nil
+		return f.draft, f.completeDraft(b)
 	}
 	// The draft's base is the committed file at this path, if the change may merge with it.
 	e := f.entry
@@ -98,8 +98,8 @@ func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 	return draft, nil
 }
 
-// findDraft returns the draft of the file at a path, or an empty one that belongs to nothing.
-func (b *Branch) findDraft(path string) (*entry, *merge.Draft, error) {
+// findDraft returns the draft of the file at a path, or an empty one that belongs to nothing. use may be nil.
+func (b *Branch) findDraft(path string, use *merge.KeyUse) (*entry, *merge.Draft, error) {
 	e, err := b.findTyped(path, served)
 	switch {
 	case err != nil:
@@ -109,7 +109,7 @@ func (b *Branch) findDraft(path string) (*entry, *merge.Draft, error) {
 	case !e.isFile():
 		return e, merge.NewDraft(merge.Rule{Format: b.formatOf(path)}, rope.Rope{}), nil
 	}
-	draft, err := b.draftOf(b.fileOf(e))
+	draft, err := b.fileOf(e).draftForUse(b, use)
 	// The end of the attempt and the worker's lack of memory can come at any version, so they say nothing about the file.
 	if err != nil && b.failure == nil && !errors.Is(err, syscall.ENOMEM) {
 		b.dependOn(e, nil)
@@ -185,6 +185,9 @@ func (b *Branch) append(path string, data []byte, newLine bool) error {
 		if err != nil {
 			return err
 		}
+		if err := f.completeDraft(b); err != nil {
+			return err
+		}
 		if last := []byte{0}; newLine && f.size() > 0 {
 			if _, err := b.readAt(f, last, f.size()-1); err != nil {
 				return err
@@ -212,7 +215,7 @@ func (b *Branch) append(path string, data []byte, newLine bool) error {
 func (b *Branch) Line(path string, number int) (text string, found bool, err error) {
 	b.sync(path)
 	err = b.do(nil, "read a line of", path, func() error {
-		e, draft, err := b.findDraft(path)
+		e, draft, err := b.findDraft(path, nil)
 		if err != nil {
 			return err
 		}
@@ -227,7 +230,7 @@ func (b *Branch) Line(path string, number int) (text string, found bool, err err
 // SetLine implements agent.Calls.
 func (b *Branch) SetLine(path string, number int, text string) error {
 	return b.change("set a line of", []string{path}, func() error {
-		e, draft, err := b.findDraft(path)
+		e, draft, err := b.findDraft(path, nil)
 		if err != nil {
 			return err
 		}
@@ -251,7 +254,7 @@ func (b *Branch) SetLine(path string, number int, text string) error {
 func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
 	b.sync(path)
 	err = b.do(nil, "read an entry of", path, func() error {
-		e, draft, err := b.findDraft(path)
+		e, draft, err := b.findDraft(path, &merge.KeyUse{Key: key})
 		if err != nil {
 			return err
 		}
@@ -268,7 +271,7 @@ func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
 // SetEntry implements agent.Calls.
 func (b *Branch) SetEntry(path, key, value string) error {
 	return b.change("set an entry of", []string{path}, func() error {
-		e, draft, err := b.findDraft(path)
+		e, draft, err := b.findDraft(path, &merge.KeyUse{Key: key, Value: value, Sets: true})
 		if err != nil {
 			return err
 		}

@@ -220,7 +220,10 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 	if (f.draft == nil || f.draftFor != e) && !s.space.fitsDraft(f.size()+int64(e.base.Size)) {
 		return nil, nil
 	}
-	draft, err := s.draftOf(f)
+	draft := f.draft
+	if draft == nil || f.draftFor != e {
+		draft, err = s.draftOf(f)
+	}
 	if err != nil || !draft.IsUnder(match.Rule) { // the branch has moved past a change of policy since it made that
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 
 type stubborn struct{}
 
+func (stubborn) AtOneMoment(func()) error               { return syscall.EPERM }
 func (stubborn) Sync(string)                            {}
 func (stubborn) Change([]string, func() []string) error { return syscall.EPERM }
 

@@ -20,8 +20,19 @@ const savedEntryBytes = 128
 
 // Save returns the branch's reads and changes, from which Load makes another like it. Of the files that .gitignore
 // makes scratch, it has those under the keep paths. afford hears of the size before anything is copied, and may refuse.
-func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedBranch, error) {
-	b.sync("")
+func (b *Branch) Save(keep []string, afford func(bytes int64) error) (saved *pb.SavedBranch, err error) {
+	mirror := b.mirror.Load()
+	if mirror == nil || b.moving.Load() { // no program runs
+		b.sync("")
+		return saveSynced(b, keep, afford)
+	}
+	if refusal := (*mirror).AtOneMoment(func() { saved, err = saveSynced(b, keep, afford) }); refusal != nil {
+		return nil, refusal
+	}
+	return saved, err
+}
+
+func saveSynced(b *Branch, keep []string, afford func(bytes int64) error) (*pb.SavedBranch, error) {
 	defer b.leave()
 	if err := b.enter(nil); err != nil && (!b.moving.Load() || !errors.Is(err, errSealed)) {
 		return nil, err
@@ -39,7 +50,7 @@ func (b *Branch) Save(keep []string, afford func(bytes int64) error) (*pb.SavedB
 		return nil, withErrno(err, syscall.EFBIG)
 	}
 	saved := &pb.SavedBranch{
-		Version: b.version, OtherReads: slices.Clone(b.otherReads), CountedReads: counted,
+		Version: b.version, OtherReads: slices.Clone(b.otherReads), CountedReads: counted, KeepsClones: true,
 		OwnMailboxes: b.data.ownNames(), Awaited: slices.Sorted(maps.Keys(b.data.awaited)),
 		Excused: slices.Sorted(maps.Keys(b.excused)),
 		Listed:  slices.Sorted(maps.Keys(b.listed)),
@@ -173,6 +184,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 		return saved, nil
 	}
 	saved.Changed, saved.Dir, saved.DirNs, saved.MergedAt = e.changed, e.dir, e.mtimeNs, e.mergedAt
+	saved.DirCause = uint32(e.cause)
 	saved.Replaced, saved.Tracked, saved.TrackedUntilTold = e.replaced, e.tracked, e.untilTold
 	saved.Follows, saved.Vacated, saved.Indexed, saved.Taken = e.follows, e.vacated, e.indexed, e.taken
 	if parent := b.paths[keys.Parent(e.path)]; parent != nil {
@@ -191,7 +203,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 	saved.File = &pb.SavedFile{
 		Mode: f.mode, Origin: named.path, Own: make([]byte, f.size()-named.size()),
 		ByEntry: f.byEntry, Revision: f.revision, WrittenNs: b.placeOf(f), MtimeNs: f.mtimeNs, OwnTime: f.ownTime,
-		Age: f.carried.Age(f.built), StoredNs: f.carried.Ns,
+		Age: f.carried.Age(f.isOutput()), StoredNs: f.carried.Ns,
 	}
 	_, err := b.readAt(f, saved.File.Own, named.size())
 	return saved, err

@@ -13,6 +13,7 @@ import (
 // KeepCurrent finds otherwise.
 func (blob Blob) KeptAs(change *pb.Mutation, fork uint64) Blob {
 	blob.built, blob.carried = change.Age.GetBuilt(), filetime.Carried(change.Age, change.MtimeNs)
+	blob.fills = change.Age.GetFillsTarget()
 	if blob.built && blob.carried.Place == 0 {
 		blob.carried = filetime.Stamp{Place: filetime.After(fork), Ns: change.MtimeNs}
 	}

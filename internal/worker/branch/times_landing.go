@@ -20,7 +20,7 @@ func (s *sealer) stampEffects() {
 			continue
 		}
 		written = append(written, m)
-		if f := s.paths[m.Key].file; f.built && !f.ownTime && m.Creates && f.carried.Place%2 == 0 && f.carried.Compare(renamedOutput) > 0 {
+		if f := s.paths[m.Key].file; f.isOutput() && !f.ownTime && m.Creates && f.carried.Place%2 == 0 && f.carried.Compare(renamedOutput) > 0 {
 			renamedOutput = f.carried
 		}
 	}
@@ -32,10 +32,13 @@ func (s *sealer) stampEffects() {
 	for _, m := range written {
 		e := s.paths[m.Key]
 		f, carried := e.file, e.file.carried
-		if !storesAges || !f.built && (m.Op == pb.Mutation_EDIT_FILE || m.Creates && carried.Compare(renamedOutput) > 0) {
+		if !storesAges || !f.isOutput() && (m.Op == pb.Mutation_EDIT_FILE || m.Creates && carried.Compare(renamedOutput) > 0) {
 			carried = filetime.Stamp{}
 		}
-		if m.Age, m.MtimeNs = carried.Age(f.built && storesAges), carried.Ns; carried.Place == 0 {
+		if m.Age, m.MtimeNs = carried.Age(f.isOutput() && storesAges), carried.Ns; m.Age != nil {
+			m.Age.FillsTarget = s.fillsTarget(e)
+		}
+		if carried.Place == 0 {
 			first = max(first, filetime.Replacing(now, e.base))
 			m.MtimeNs, fresh = max(f.writtenNs, f.mtimeNs), append(fresh, m)
 		} else if m.Creates {
@@ -81,8 +84,9 @@ func byTime(a, b *pb.Mutation) int { return cmp.Compare(a.MtimeNs, b.MtimeNs) }
 func (b *Branch) takeAge(f *file, built bool, carried filetime.Stamp) {
 	if built { // nothing says whether it was built before or after a change to a directory's names
 		b.times.foldersNs = b.presentTime()
+		b.times.folders.builtNs = b.times.foldersNs
 	}
-	if f.built = built; carried.Place != 0 {
+	if f.built, f.asked = built, built; carried.Place != 0 {
 		f.carried, f.ownTime, f.writtenNs = carried, false, b.times.Committed(carried)
 	}
 }

@@ -32,6 +32,16 @@ var makefiles = []makefile{
 	{{"out", "src", "a"}},
 }
 
+// In these the folder "site" is a target, and only the rule "bump" rewrites "version".
+var laterMakefiles = []makefile{
+	{{"site", "a", "b"}},
+	{{"out", "site", "b"}, {"site", "a"}},
+	{{"iout", "site", "b"}, {"site", "gen"}, {"gen", "a"}},
+	{{"out", "site", "src"}, {"site", "a"}},
+	{{"out", "a", "version"}},
+	{{"out", "gen", "a"}, {"gen", "version"}},
+}
+
 func (m makefile) prerequisites(target string) []string {
 	if i := slices.IndexFunc(m, func(rule []string) bool { return rule[0] == target }); i >= 0 {
 		return m[i][1:]
@@ -71,7 +81,19 @@ type program struct {
 }
 
 func (s *story) program(b *branch.Branch, builds bool) program {
-	return program{story: s, fs: branch.FS{Branch: b, Builds: func() bool { return builds }}}
+	p := program{story: s, fs: branch.FS{Branch: b, Builds: func() bool { return builds }}}
+	if s.serial++; builds {
+		id := uint32(s.serial)
+		p.fs.BuildTools = func() ([]uint32, bool) { return []uint32{id}, false }
+	}
+	return p
+}
+
+// asMake returns the tool itself, of which a program that builds is a descendant.
+func (p program) asMake() program {
+	ids, _ := p.fs.BuildTools()
+	p.fs.BuildTools = func() ([]uint32, bool) { return ids, true }
+	return p
 }
 
 // timeOf returns zero for a missing path.
@@ -87,12 +109,25 @@ func (p program) timeOf(path string) int64 {
 	return info.MtimeNs
 }
 
+// glance is a look whose answer is not needed. It draws nothing in the first makefiles' stories, so that their seeds
+// still show what they once did.
+func (p program) glance(path string) {
+	if !slices.ContainsFunc(makefiles, func(m makefile) bool { return &m[0] == &p.rules[0] }) {
+		p.pause()
+	}
+	_, err := p.fs.Stat(path)
+	p.check(err)
+}
+
 // sources returns the part of a file that says which sources it stands for.
 func (p program) sources(path string) (text string) {
 	if path == "src" {
 		entries, err := p.fs.List(path)
 		p.check(err)
 		return fmt.Sprint(entries)
+	}
+	if path == "site" {
+		path = "site/page"
 	}
 	text, _, _ = strings.Cut(p.read(path), "\n")
 	return text
@@ -114,19 +149,42 @@ func (p program) write(path, text string) {
 	p.check(errors.Join(p.fs.Truncate(path, 0), p.fs.WriteAt(path, fmt.Appendf(nil, "%s\n%05d", text, p.serial), 0)))
 }
 
+// build runs a rule. That of "site" makes a page, and a subfolder that comes and goes.
+func (p program) build(target, text string) {
+	if target != "site" {
+		p.write(target, text)
+		return
+	}
+	if p.timeOf("site") == 0 {
+		_, err := p.fs.Mkdir("site")
+		p.check(err)
+	}
+	if p.write("site/page", text); p.random.IntN(3) == 0 && p.timeOf("site/more") == 0 {
+		_, err := p.fs.Mkdir("site/more")
+		p.check(err)
+		p.write("site/more/page", text)
+	} else if p.random.IntN(3) == 0 && p.timeOf("site/more/page") != 0 {
+		p.check(errors.Join(p.fs.Remove("site/more/page"), p.fs.Rmdir("site/more")))
+	}
+	p.check(p.fs.Touch("site"))
+}
+
 // make returns what a target should hold.
 func (p program) make(target string, always bool) (want string) {
 	prerequisites := p.rules.prerequisites(target)
 	if prerequisites == nil {
 		return p.sources(target)
 	}
-	outdated := always || p.timeOf(target) == 0
+	tool := p.asMake()
+	tool.glance("Makefile")
+	outdated := always || tool.timeOf(target) == 0
 	for _, path := range prerequisites {
 		want += p.make(path, always)
-		outdated = p.timeOf(path) > p.timeOf(target) || outdated
+		outdated = tool.timeOf(path) > tool.timeOf(target) || outdated
 	}
 	if outdated {
-		p.write(target, want)
+		p.build(target, want)
+		tool.glance(target)
 	} else if got := p.sources(target); got != want {
 		p.check(fmt.Errorf("make kept %s, which has %q and should have %q", target, got, want))
 	}
@@ -137,6 +195,13 @@ func (s *story) act(who string, b *branch.Branch) {
 	person, tool := s.program(b, false), s.program(b, true)
 	verb := s.pick("edit", "edit", "edit", "make", "make", "make", "make -B", "make only", "format", "note", "look", "chmod", "rename", "add or remove")
 	source, output := s.pick("a", "b"), s.rules[s.random.IntN(len(s.rules))][0]
+	if verb == "add or remove" && slices.ContainsFunc(s.rules, func(rule []string) bool { return slices.Contains(rule, "version") }) {
+		verb = "bump"
+	} else if output == "site" && verb != "make only" {
+		if output = "site/page"; verb == "rename" { // on any disk, a folder that loses a file by hand looks current
+			output = "NEWS"
+		}
+	}
 	s.told = append(s.told, fmt.Sprintf("%s: %s (%s, %s)", who, verb, source, output))
 	switch s.serial++; verb {
 	case "edit":
@@ -144,6 +209,11 @@ func (s *story) act(who string, b *branch.Branch) {
 	case "format":
 		if !strings.Contains(tool.read(source), "\nformatted") {
 			tool.write(source, tool.sources(source)+"\nformatted")
+		}
+	case "bump":
+		tool.write("version", fmt.Sprintf("v%04d", s.serial))
+		if s.serial%2 == 0 { // as in make bump all
+			tool.make(s.rules[0][0], false)
 		}
 	case "note":
 		person.write(s.pick("NEWS", "ilog"), "")
@@ -292,10 +362,21 @@ func TestNoStaleOutputIsTakenForCurrent(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newStory(t, seed).play() })
 	}
+	seeds = []uint64{3669, 10002, 12534, 20318, 48963}
+	for seed := range uint64(900) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("later seed ", seed), func(t *testing.T) {
+			s := newStory(t, seed)
+			s.rules, s.lands = laterMakefiles[seed%uint64(len(laterMakefiles))], s.random.IntN(2) == 0
+			s.play()
+		})
+	}
 }
 
 func newStory(t *testing.T, seed uint64) *story {
-	w := branchtest.New(t, map[string]string{".gitignore": "i*\n", "a": "a", "b": "b", "src/stays": ""})
+	w := branchtest.New(t, map[string]string{".gitignore": "i*\n", "Makefile": "", "version": "v", "a": "a", "b": "b", "src/stays": ""})
 	return &story{
 		T: t, random: rand.New(rand.NewPCG(seed, 0)), w: w, rules: makefiles[seed%uint64(len(makefiles))],
 		options: branch.Options{WriteTimes: &filetime.Issuer{Sleep: w.Pass}, Resumes: true},
@@ -346,4 +427,24 @@ func TestAMoveGivesAFileOfTheSameSizeALaterSecond(t *testing.T) {
 			before = after
 		}
 	}
+}
+
+// A refresh that makes no read stale passes a change to a folder that only make has looked at.
+func TestAFolderIsDatedAgainAtEachVersion(t *testing.T) {
+	s := newStory(t, 0)
+	s.rules = makefile{{"out", "src"}}
+	rival := s.branch()
+	s.program(rival, true).make("out", false)
+	s.w.Commit(rival)
+
+	b := s.branch()
+	tool := s.program(b, true).asMake()
+	tool.timeOf("Makefile")
+	tool.timeOf("src")
+	rival = s.branch()
+	s.program(rival, false).write("src/new", "")
+	s.w.Commit(rival)
+	_, err := b.Refresh(s.w)
+	must(t, err)
+	tool.make("out", false)
 }

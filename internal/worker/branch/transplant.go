@@ -29,7 +29,7 @@ func Stored(snapshot Snapshot, path string, found *pb.Entry) Blob {
 	}
 	blob := Blob{file{mode: found.Mode, origin: origin{snapshot, path, found}, built: found.Age.GetBuilt()}}
 	if blob.built { // an output that is put back is no more current than it was
-		blob.carried = filetime.StampOf(found)
+		blob.carried, blob.fills = filetime.StampOf(found), found.Age.FillsTarget
 	}
 	return blob
 }
@@ -268,7 +268,7 @@ func (b *Branch) place(path string, blob *file) error {
 			return err
 		}
 	}
-	if e = b.set(e, f, false); f != nil {
+	if e = b.setAgain(e, f, blob.fills); f != nil {
 		e.track()
 		b.takeAge(f, blob.built, blob.carried)
 	}

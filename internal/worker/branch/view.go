@@ -2,6 +2,7 @@ package branch
 
 import (
 	"context"
+	"iter"
 	"math/big"
 	"slices"
 
@@ -14,12 +15,14 @@ type Snapshot interface {
 	Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error)
 	Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error)
 	List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error)
+	EntriesEver(ctx context.Context, dir string) iter.Seq2[*pb.Entry, error]
 	Cached(path string, onlyCurrent bool) *pb.Entry
 	CachedList(dir string) ([]*pb.Entry, bool)
 	Listed(path string, listed *pb.Entry) *pb.Entry
 	HasRange(file *pb.Entry, offset int64, length int) bool
 	ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error)
 	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)
+	Excerpt(ctx context.Context, path string, file *pb.Entry, key string) (*pb.Excerpt, error)
 	ContextGet(ctx context.Context, key string) ([]byte, bool, error)
 	ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error)
 	Value(ctx context.Context, space pb.Space, name string) (*pb.Entry, error)
@@ -40,6 +43,9 @@ type view struct {
 func (b *Branch) moveTo(version uint64) {
 	b.disturbances++
 	b.view = view{version: version, snapshot: b.world.At(version)}
+	if b.times.folders.dated != nil {
+		b.dateFolders()
+	}
 }
 
 func (v *view) keepAhead(paths []string, found []*pb.Entry) {

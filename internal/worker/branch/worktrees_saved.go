@@ -2,6 +2,8 @@ package branch
 
 import (
 	"path"
+	"strings"
+	"syscall"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -28,5 +30,24 @@ func RelinkWorkTrees(saved *pb.SavedBranch) {
 		}
 		link.Changed, link.Linked, link.File = true, true, note.File.CloneVT()
 		link.File.Own = []byte("gitdir: " + path.Join(confine.Workspace, gitDir) + "\n")
+	}
+	if !saved.KeepsClones {
+		markLostClones(saved, byPath)
+	}
+}
+
+// markLostClones gives each clone in a new folder a .git file that leads nowhere. Of its repository, release 0.5 saved only
+// the names that git had used. A clone writes packed references, and a fetch FETCH_HEAD. A new project does neither by itself.
+func markLostClones(saved *pb.SavedBranch, byPath map[string]*pb.SavedEntry) {
+	for _, used := range saved.Entries {
+		dir, name, _ := strings.Cut(used.Path, "/"+GitDir+"/")
+		link, top := byPath[dir+"/"+GitDir], byPath[dir]
+		if name != "packed-refs.new" && name != "FETCH_HEAD" || !top.GetDir() || top.Base.GetKind() == pb.Entry_DIRECTORY {
+			continue
+		}
+		if link != nil && !link.Changed { // one that the agent removed, or had kept, is changed
+			link.Changed, link.Linked = true, true
+			link.File = &pb.SavedFile{Mode: syscall.S_IFREG | 0o644, Own: []byte("gitdir: /not-in-the-snapshot\n")}
+		}
 	}
 }

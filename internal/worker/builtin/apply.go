@@ -62,7 +62,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 			return err
 		}
 	}
-	j.Message, j.Author = end.Receipt.Message, end.Receipt.Author
+	j.Message, j.Author = cmp.Or(end.Receipt.Message, "Apply the changes of run "+apply.Run), end.Receipt.Author
 	return j.redoUnlessChanged(ctx, kept, apply.Depends)
 }
 

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -59,6 +61,16 @@ func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 	return u.diverged.orNil()
 }
 
+// revertMessage is worded as git's own.
+func revertMessage(undone *api.Receipt) string {
+	const longestSubject = 200
+	subject, _, _ := strings.Cut(strings.TrimSpace(undone.Message), "\n")
+	if subject == "" {
+		return "Revert run " + undone.Id
+	}
+	return fmt.Sprintf("Revert \"%.*s\"\n\nThis reverts run %s.", longestSubject, subject, undone.Id)
+}
+
 func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (versions []uint64, err error) {
 	if revert.Run != "" {
 		end, err := j.ended(ctx, revert.Run)
@@ -68,8 +80,10 @@ func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (version
 		if end.Receipt.Outcome != api.Committed {
 			return nil, fmt.Errorf("run %q was %s, so it left nothing to revert", revert.Run, end.Receipt.Outcome)
 		}
+		j.Message = revertMessage(end.Receipt)
 		return []uint64{end.Receipt.Version}, nil
 	}
+	j.Message = fmt.Sprintf("Revert the commits of tenant %s since version %d", revert.Tenant, revert.Since)
 	if revert.Tenant != j.Tenant.Name && !j.Operator {
 		return nil, fmt.Errorf("%w: only the operator may revert another tenant's commits", branch.ErrForbidden)
 	}
@@ -210,7 +224,7 @@ func (u *undoer) undoValue(version uint64, m *pb.Mutation) error {
 }
 
 func (u *undoer) undoContext(m *pb.Mutation) error {
-	if isGitHistory(m) { // an import stays in the history once it is undone
+	if isGitHistory(m) || strings.HasPrefix(m.Key, access.GitMirrored) { // an import stays in the history once it is undone
 		return nil
 	}
 	old, existed, err := u.before.ContextGet(u.ctx, m.Key)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/gotool"
 	"github.com/branchyard/branchyard/internal/worker/seen"
 )
 
@@ -20,15 +21,17 @@ var (
 	plainWord = regexp.MustCompile(`^[\w./,:=+-]+$`)
 	noTests   = strings.NewReplacer(`'^$'`, "NO-TESTS", `"^$"`, "NO-TESTS", `^$`, "NO-TESTS")
 	// None of these has Go start another program, or write where a check would look.
-	safeVariable = regexp.MustCompile(`^(CGO_ENABLED|GOOS|GOARCH|GOAMD64|GOEXPERIMENT)=`)
+	safeVariable = gotool.BuildVariable
 	safeFlag     = regexp.MustCompile(`^-(c|v|race|short|cover|trimpath|mod=(vendor|readonly)|run=NO-TESTS|exec=(/usr)?(/bin/)?true|` +
 		`o=(/dev/null|/tmp(/[\w-]+)*/?)|(p|tags|vet|count|timeout|covermode|coverpkg|buildvcs)=.*)$`)
-	takesValue = []string{"-o", "-p", "-run", "-exec", "-mod", "-tags", "-vet", "-count", "-timeout", "-covermode", "-coverpkg"}
+	takesValue = []string{"-o", "-p", "-run", "-exec", "-mod", "-tags", "-vet", "-count", "-timeout", "-covermode", "-coverpkg",
+		"-skip", "-parallel", "-cpu", "-shuffle"}
 )
 
 // guard keeps the variables of an image, or secrets, from leading Go to the workspace's programs, toolchains or headers.
-const guard = `cold() { echo "branchyard: a variable leads into the workspace, so the set-up step builds nothing" >&2; exit; }; ` +
-	`case :$PATH in *:[!/]*|*:) cold; esac; case $(unset PWD OLDPWD; export -p) in */workspace*|*-toolexec*|*-overlay*) cold; esac; `
+const guard = `cold() { echo "branchyard: a variable leads into the workspace, so the set-up step builds nothing" >&2; exit; }; ` + coldIfLed
+
+const coldIfLed = `case :$PATH in *:[!/]*|*:) cold; esac; case $(unset PWD OLDPWD; export -p) in */workspace*|*-toolexec*|*-overlay*) cold; esac; `
 
 // vetImportsOnly has go test vet what the project imports, and none of its own packages, which fail to compile at once.
 // Vet also reads the files that a build leaves out, and its keys do not cover those. So each check vets the project itself.
@@ -66,21 +69,34 @@ func compileOnly(argv []string) (command []string, ok bool) {
 	return []string{"sh", "-c", script + "; exit $failed"}, compiles
 }
 
-// flagsToAdd returns those that keep a go command from running or leaving a program, if it was not meant to do either.
-func flagsToAdd(verb string, arguments []string) (added []string, ok bool) {
-	given, many := map[string]bool{}, false
+// flagsOf sorts a go command's arguments, and joins each flag to its value with an equals sign.
+func flagsOf(arguments []string) (flags, packages []string) {
 	for i := 0; i < len(arguments); i++ {
 		word := arguments[i]
 		if slices.Contains(takesValue, word) && i+1 < len(arguments) {
 			i++
 			word += "=" + arguments[i]
 		}
-		if name, _, _ := strings.Cut(word, "="); !strings.HasPrefix(word, "-") {
-			many = many || word == "std" || strings.HasSuffix(word, "...")
-		} else if given[name] = true; !safeFlag.MatchString(word) {
+		if strings.HasPrefix(word, "-") {
+			flags = append(flags, word)
+		} else {
+			packages = append(packages, word)
+		}
+	}
+	return flags, packages
+}
+
+// flagsToAdd returns those that keep a go command from running or leaving a program, if it was not meant to do either.
+func flagsToAdd(verb string, arguments []string) (added []string, ok bool) {
+	flags, packages := flagsOf(arguments)
+	given := map[string]bool{}
+	for _, flag := range flags {
+		name, _, _ := strings.Cut(flag, "=")
+		if given[name] = true; !safeFlag.MatchString(flag) {
 			return nil, false
 		}
 	}
+	many := slices.ContainsFunc(packages, func(pattern string) bool { return pattern == "std" || strings.HasSuffix(pattern, "...") })
 	switch {
 	case verb == "test" && !given["-c"]:
 		return []string{"-exec=/bin/true"}, given["-run"] || given["-exec"]

@@ -76,6 +76,8 @@ type Keeper struct {
 	kept map[string][]*Result
 	// running has the steps that others may wait for.
 	running map[flight]chan struct{}
+	// memories has what each tenant's checks have made by package.
+	memories map[string]*memory
 }
 
 // A kind is what two steps must have in common, besides what they see.
@@ -101,6 +103,8 @@ type Result struct {
 	record *seen.Record
 	bytes  int64
 	expiry *time.Timer
+	// onlyGo says that only Go's own tools have written to Cache.
+	onlyGo bool
 
 	// The keeper's lock guards these. users counts the keeper too, while it keeps the result.
 	users int
@@ -143,7 +147,7 @@ func (k *Keeper) Prepare(ctx context.Context, step *Step) (*Result, error) {
 			defer k.land(f)
 		}
 		defer nearest.Release(0)
-		made := &Result{keeper: k, kind: f.kind, users: 1}
+		made := &Result{keeper: k, kind: f.kind, users: 1, onlyGo: isGo}
 		if made.Cache, err = k.Caches.NewFolder(); err == nil && isGo {
 			return made.compile(step, goCommand, nearest, holds)
 		} else if err == nil {
@@ -185,7 +189,7 @@ func (k *Keeper) board(f flight) (ended <-chan struct{}, isFirst bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.running == nil {
-		k.running, k.kept = map[flight]chan struct{}{}, map[string][]*Result{}
+		k.running, k.kept, k.memories = map[flight]chan struct{}{}, map[string][]*Result{}, map[string]*memory{}
 	}
 	if isFirst = k.running[f] == nil; isFirst {
 		k.running[f] = make(chan struct{})
@@ -340,8 +344,7 @@ func (r *Result) redo(checkout *branch.Checkout) (*Result, error) {
 	r.keeper.mu.Unlock()
 	file, err := os.Open(r.writesPath())
 	if err == nil {
-		defer file.Close()
-		err = r.record.Redo(checkout, bufio.NewReaderSize(file, 1<<20))
+		err = r.record.Redo(checkout, file)
 	}
 	return r.unless(err)
 }

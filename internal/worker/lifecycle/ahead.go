@@ -2,13 +2,13 @@ package lifecycle
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/worker/rider"
 	"github.com/branchyard/branchyard/internal/worker/seen"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -27,6 +27,8 @@ type earlyResult struct {
 	record  *seen.Record // nil if the result cannot be used
 	written branch.Spill
 	verdict error
+	// missed says that the last such result of a batch was of no use.
+	missed bool
 }
 
 // errMissed means that an early result does not hold for what would land.
@@ -39,37 +41,78 @@ func (e *earlyResult) drop() {
 	*e = earlyResult{}
 }
 
-// checkAhead replaces an early result. It fails only if the run cannot go on with its work.
-func (s *session) checkAhead(first check, ahead *pb.Ahead, early *earlyResult) error {
-	early.drop()
+// checkWithOthers makes the check that the train has asked for. It fails only if the run cannot go on with its work.
+func (s *session) checkWithOthers(checks []check, ahead *pb.Ahead, early *earlyResult, staged func()) error {
 	defer s.watch.pause()()
+	first := checks[0]
+	if err := s.checkOwnReads(first); err != nil {
+		return err
+	}
+	ahead.Misfit = ahead.Misfit || len(ahead.Passengers) > 0 && !s.mayShare(checks) // the settings have changed
 	c := s.newCheck(s, first)
 	c.willRepair.Store(true) // so that it never holds what it reads
-	end, err := c.startCheck(s, branch.Guard{})
+	c.withOthers = func(ctx context.Context, world branch.World, guard branch.Guard) (*branch.Branch, error) {
+		return branch.WithOthers(ctx, world, guard, s.branch, ahead)
+	}
+	end, err := c.startCheck(branch.Guard{}, c.withOthers)
 	if err != nil {
+		early.drop()
+		result, err := s.resultOf(c, ahead, err)
+		s.rider.Ended(nil, result, "")
 		return err
 	}
 	defer end()
-	if err = branch.PutUnder(c.branch, s.effects, ahead.Cargoes); err == nil {
+	if s.rider.HasTurn() {
+		return s.checkBatch(c, first, ahead, early, staged)
+	}
+	return s.checkAhead(c, first, ahead, early)
+}
+
+// checkOwnReads returns a conflict if the agent's have gone stale, since a check would then be wasted.
+func (s *session) checkOwnReads(first check) error {
+	end, err := s.newCheck(s, first).startCheck(branch.Guard{}, s.branch.ForCheck)
+	if err == nil {
+		end()
+	}
+	return err
+}
+
+// checkAhead replaces an early result, or makes a probe. c is the check's session.
+func (s *session) checkAhead(c *session, first check, ahead *pb.Ahead, early *earlyResult) error {
+	early.drop()
+	switch others := len(ahead.Passengers); {
+	case ahead.Probe:
+		s.notice("checking on the head, with %d other runs, to find which are bad", others)
+	case others > 0:
+		s.notice("checking ahead in a batch with %d other runs, on top of %d more", others, len(ahead.Cargoes))
+	default:
 		s.notice("checking ahead, on top of %d other runs", len(ahead.Cargoes))
-		s.rider.Load(c.ctx, s.branch, false)
-		endReports := s.rider.Report(c.ctx, c.branch, c.stop)
-		err = c.runObserved(first, s.branch)
-		err = c.because(cmp.Or(endReports(), err))
 	}
-	if _, ended := errors.AsType[*over](err); ended || s.ctx.Err() != nil {
-		return s.because(err)
-	} else if errors.Is(err, rider.ErrTooSoon) {
-		s.notice("the check was stopped, because the runs ahead have changed")
-		return nil
+	s.rider.Load(c.ctx, false)
+	verdict := c.because(c.runReported(first, s.branch))
+	result, err := s.resultOf(c, ahead, verdict)
+	s.rider.Ended(c.branch, result, outputOf(verdict))
+	if err != nil || ahead.Probe || result == pb.Turn_NONE || result != pb.Turn_WENT_WELL && len(ahead.Passengers) > 0 {
+		return err
 	}
-	s.rider.WentAhead(c.branch, err == nil)
-	*early = earlyResult{argv: first.argv, under: s.checkedUnder, verdict: err}
+	*early = earlyResult{argv: first.argv, under: s.checkedUnder, verdict: verdict}
 	// A limit that it met may be the others' doing, whatever it saw.
-	if failed, ok := errors.AsType[*ending](err); err == nil || ok && failed.reason == api.ReasonCheckFailed && c.unanswered.Load() == nil {
+	if failed, ok := errors.AsType[*ending](verdict); verdict == nil || ok && failed.reason == api.ReasonCheckFailed && c.unanswered.Load() == nil {
 		early.record, early.written = c.recordCheck()
 	}
 	return nil
+}
+
+// runReported is runObserved, while the leader hears what the check reads.
+func (s *session) runReported(c check, from *branch.Branch) error {
+	done, err := s.awaitRoomBeside()
+	if err != nil {
+		return err
+	}
+	defer done()
+	endReports := s.rider.Report(s.ctx, s.branch, s.stop)
+	err = s.runObserved(c, from)
+	return cmp.Or(endReports(), err)
 }
 
 // runObserved is setUpAndCheck, with all that it sees kept.
@@ -78,6 +121,7 @@ func (s *session) runObserved(c check, from *branch.Branch) error {
 		return err
 	}
 	s.checkout.Observe()
+	s.spending.checksBegun++
 	err := s.setUpAndCheck(c, from)
 	if s.checkout.EndInnerObservations(); s.repository != nil && s.repository.Used() {
 		s.checkout.SeeHistory()
@@ -87,7 +131,7 @@ func (s *session) runObserved(c check, from *branch.Branch) error {
 
 // recordCheck returns no record if it cannot make one. The check then runs again at its turn.
 func (s *session) recordCheck() (*seen.Record, branch.Spill) {
-	record, err := seen.Take(s.checkout)
+	record, err := seen.TakeLast(s.checkout)
 	if err != nil || record == nil {
 		return nil, nil
 	}
@@ -104,9 +148,7 @@ func (s *session) recordCheck() (*seen.Record, branch.Spill) {
 func (s *session) checkOrReplay(c check, from *branch.Branch, early *earlyResult) (replayable bool, err error) {
 	defer early.drop()
 	if early.argv == nil {
-		endReports := s.rider.Report(s.ctx, s.branch, s.stop)
-		err = s.runObserved(c, from)
-		if err = cmp.Or(endReports(), err); err != nil {
+		if err = s.runReported(c, from); err != nil {
 			return false, err
 		}
 		observed, err := s.checkout.Observed()
@@ -123,7 +165,8 @@ func (s *session) checkOrReplay(c check, from *branch.Branch, early *earlyResult
 	} else if early.verdict != nil {
 		return true, early.verdict
 	}
-	if early.record.Redo(s.checkout, io.NewSectionReader(early.written, 0, early.record.WrittenBytes())) != nil {
+	written := early.written
+	if early.written = nil; early.record.Redo(s.checkout, written) != nil {
 		return false, errMissed
 	}
 	return true, nil

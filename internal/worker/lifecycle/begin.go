@@ -49,6 +49,7 @@ func (r *Run) nextSource() source {
 func (s *session) begin(from source) error {
 	last := former{s.origin, s.mended.Load()}
 	s.drop(from.drops)
+	s.mending.failedWork = 0
 	if from.open == nil {
 		s.start.looks = s.branch.Looks()
 		return nil

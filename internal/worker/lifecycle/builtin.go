@@ -31,7 +31,7 @@ func (s *session) runBuiltin() error {
 		return job.Apply(s.ctx, s.spec.Apply)
 	case s.spec.Revert != nil:
 		job.Stdout = &masking{secrets: s.Output.secrets, to: &s.result} // it writes whole lines
-		defer func() { s.logBulk = job.LogBulk }()
+		defer func() { s.logBulk, s.inheritedMessage = job.LogBulk, job.Message }()
 		return job.Revert(s.ctx, s.spec.Revert)
 	}
 	return job.Effects(s.spec.Effects)

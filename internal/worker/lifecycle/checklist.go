@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/image"
@@ -19,6 +20,7 @@ const mostRepeats = 4
 // A check is a command that must exit 0 before a run lands.
 type check struct {
 	what      string // begins a sentence
+	name      string // as in agent.FailedCheck
 	argv, env []string
 	// ofRule is the command as a merge rule names it, if it is one of those.
 	ofRule string
@@ -59,12 +61,12 @@ type checking struct {
 }
 
 func ruleCheck(command string) check {
-	return check{what: "A merge rule's check", argv: []string{"sh", "-c", command}, ofRule: command}
+	return check{what: "A merge rule's check", name: agent.RuleCheck, argv: []string{"sh", "-c", command}, ofRule: command}
 }
 
 // requiredCheck runs last and without the caller's environment, so that the caller can neither undo nor sway it.
 func requiredCheck(argv []string) check {
-	return check{what: "The tenant's required check", argv: argv}
+	return check{what: "The tenant's required check", name: agent.RequiredCheck, argv: argv}
 }
 
 func (c check) isRequired() bool { return !c.own && c.ofRule == "" }
@@ -92,7 +94,7 @@ func (s *session) checksToRun() ([]check, error) {
 		checks = append(checks, ruleCheck(command))
 	}
 	own, required := s.checks()
-	checks = append(checks, check{what: "The check", argv: own, env: s.sandboxSpec().Env, own: true}, requiredCheck(required))
+	checks = append(checks, check{what: "The check", name: agent.ApplyCheck, argv: own, env: s.sandboxSpec().Env, own: true}, requiredCheck(required))
 	checks = slices.DeleteFunc(checks, check.isEmpty)
 	s.checkedUnder = &pb.CheckedUnder{PolicyVersion: settings.PolicyVersion}
 	if len(checks) > 0 {

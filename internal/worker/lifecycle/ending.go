@@ -26,6 +26,8 @@ type ending struct {
 	keeps bool
 	// lostRace is as in pb.Finish.
 	lostRace bool
+	// failure is set if a check has failed, and may yet be handed back.
+	failure *failure
 }
 
 func (e *ending) Error() string { return e.detail }

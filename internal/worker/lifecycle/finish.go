@@ -45,7 +45,7 @@ func (r *Run) sendFinish(e *ending) error {
 	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
 	detail, kept := e.detail, []byte(nil)
 	if w := r.workToStore(e); w != nil {
-		detail, kept, receipt.Fork = detail+" "+r.applyHint(w), w.encoded, w.fork
+		detail, kept, receipt.Fork = detail+" "+r.applyHint(w, e.reason), w.encoded, w.fork
 		receipt.Ignored, receipt.IgnoredPaths = uint32(w.ignored.Files), r.shown(w.ignored.Names)
 	}
 	receipt.Detail, receipt.Conflicts = summary.Shorten(r.Output.secrets.Mask(detail), detailLength), e.conflicts

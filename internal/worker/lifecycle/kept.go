@@ -54,7 +54,7 @@ func (s *session) copyWork() (*work, error) {
 	agents := cmp.Or(s.checked, s.branch)
 	kept, ignored, err := agents.Keep(afford)
 	if err == nil && s.checked == nil {
-		err = nested.Keep(s.ctx, s.branch, s.repository, kept, afford)
+		err = nested.Keep(s.ctx, s.branch, s.repository, s.outside.unfinished, kept, afford)
 	}
 	if err == nil && s.checked != nil { // only the agent's branch knows of renames and dropped writes
 		var checked *pb.Kept
@@ -148,7 +148,7 @@ func (s *session) keep() error {
 // holdsMoreThanBranch reports whether the run's copy of its work has more than the branch, whatever changes that has.
 func (s *session) holdsMoreThanBranch() bool {
 	halfRepaired := (s.repairedByCommand || s.misfit != nil) && !s.finished
-	onlyApplied := s.applying() != nil && s.misfit == nil
+	onlyApplied := s.applying() != nil && s.misfit == nil && !s.repairedByCommand
 	untouched := s.start.looks == s.branch.Looks() && !s.finished
 	return s.work != nil && (halfRepaired || onlyApplied || untouched || s.unheard.Load())
 }
@@ -210,19 +210,23 @@ func (s *session) keepIfNarrowed(err error) error {
 }
 
 // workToStore returns what a run keeps if it ends in this way, or nil. An agent that had finished is not paid for again
-// just because applying its changes met a limit.
+// just because applying its changes met a limit, or mending them did.
 func (r *Run) workToStore(e *ending) *work {
-	if e.outcome == api.Aborted || e.keeps || r.explored.Load() != nil && e.reason != api.ReasonKill {
+	hadFinished := r.explored.Load() != nil || r.mending.handedBack > 0
+	if e.outcome == api.Aborted || e.keeps || hadFinished && e.reason != api.ReasonKill {
 		return r.work
 	}
 	return nil
 }
 
 // applyHint tells what can be done with kept work.
-func (r *Run) applyHint(w *work) string {
+func (r *Run) applyHint(w *work, reason string) string {
 	if len(w.dropped) > 0 {
 		return fmt.Sprintf("Its changes are kept for `branchyard diff %s` and `apply --repair`. These no longer fit: %s.",
 			r.spec.Id, strings.Join(r.shown(w.dropped), ", "))
+	}
+	if reason == api.ReasonCheckFailed {
+		return fmt.Sprintf("See its changes with `branchyard diff %s`. To land them, give `branchyard apply %[1]s --mend` a --repair command that mends them.", r.spec.Id)
 	}
 	if explored := r.explored.Load(); explored != nil && explored.work == w {
 		return fmt.Sprintf("Its changes are kept for `branchyard diff %s`, and for `branchyard apply %[1]s`, which may need --repair.", r.spec.Id)

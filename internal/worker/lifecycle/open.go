@@ -15,7 +15,7 @@ import (
 // Open branches
 //
 // The agent of a run that is driven from outside is a supervisor, which never ends by itself. A commit is that agent's
-// submission, so the sandbox lasts through a repair. Where checks must run they end the sandbox, as they do any agent's.
+// submission, so the sandbox lasts through a repair. It lasts through checks too, if the caller mends. Otherwise they end it.
 // The supervisor is therefore the run's repair command too, unless the caller gave one.
 
 // ErrClosed is the error with which Machine.Run ends an open branch that its caller has given up.
@@ -48,7 +48,8 @@ func (o *Open) Inherited() *api.BranchConflict {
 }
 
 // Commit tries to land the branch, and returns what must be repaired first. If that is nil, the supervisor is being stopped.
-func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
+// A failed check ends the run, unless mends is set.
+func (o *Open) Commit(message string, mends bool) (conflict *api.BranchConflict) {
 	s := o.session
 	s.steering.Lock()
 	defer s.steering.Unlock()
@@ -78,7 +79,11 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 		s.handOver(s.sealWork())
 		return nil
 	}
-	repairing, _ := s.submitFromAgent(func() (bool, error) { // the session hears of any error
+	var w *waiter
+	if mends {
+		w = &waiter{}
+	}
+	repairing, _ := s.submitFromAgent(w, func() (bool, error) { // the session hears of any error
 		stale, err := s.moveOn()
 		conflict = o.conflict(stale)
 		if conflict.Restarted = errors.Is(err, errAgain); conflict.Restarted {
@@ -91,13 +96,16 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 	})
 	if !repairing {
 		return nil
+	} else if mends && w.failed != nil {
+		o.Renew()
+		return failedConflict(w.failed)
 	}
 	return conflict
 }
 
 // Heard says that the caller has had the last conflict, so that the branch's reads count as repairing it.
 func (o *Open) Heard(conflict *api.BranchConflict) {
-	if !conflict.Restarted {
+	if !conflict.Restarted && conflict.FailedCheck == nil {
 		o.session.tell(nil)
 	}
 }

@@ -84,7 +84,7 @@ func (p *process) commit(message string) *api.BranchConflict {
 	if p.wantsMove() {
 		p.cluster.beforeSubmit = func() { asked.WhileCommitWaits(p.move) }
 	}
-	conflict := asked.Commit(message)
+	conflict := asked.Commit(message, false)
 	if p.cluster.beforeSubmit = nil; p.Open != asked {
 		return p.commit(message)
 	}

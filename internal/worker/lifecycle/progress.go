@@ -33,16 +33,18 @@ type record struct {
 	family    family
 	footprint reservation.Footprint
 	// counted has the keys on which the read quota has been spent.
-	counted map[keys.Key]struct{}
-	tally   tally
+	counted  map[keys.Key]struct{}
+	tally    tally
+	spending spending
+	mending  mending
 	// uncountedReruns counts the times that the agent was run again with no abort: for an unread message, or in a dry run.
 	uncountedReruns int
 	// mailboxes has the names that were given to announceMailbox.
 	mailboxes sync.Map
 }
 
-// tally adds up over all attempts.
-type tally struct{ waited, cpu atomic.Int64 }
+// tally adds up over all attempts. waitedBefore is the part of waited that came before the run was accepted.
+type tally struct{ waited, waitedBefore, cpu atomic.Int64 }
 
 // An account is what the run knows of its latest branch, even once that is closed.
 type account struct {
@@ -104,6 +106,7 @@ func (s *session) save(omit omissions, keep []string, afford func(bytes int64) e
 		return &pb.MovingRun{Saved: saved}, nil
 	}
 	s.record.save(all)
+	all.Standing.Checks = s.checkUse()
 	all.Counted, all.Traits = s.branch.Counted(), s.branch.Traits(saved.Branch)
 	return all, nil
 }
@@ -128,6 +131,7 @@ func (r *record) save(to *pb.MovingRun) {
 	to.Work, to.Family, to.Footprint = r.work.save(), r.family.String(), r.footprint.Save()
 	to.Saved.Move = &pb.SavedMove{WaitedNs: r.tally.waited.Load(), CpuNs: r.tally.cpu.Load()}
 	to.Standing.UncountedReruns = uint32(r.uncountedReruns)
+	to.Standing.WaitedBeforeNs, to.Standing.FailedWork = r.tally.waitedBefore.Load(), r.mending.failedWork
 }
 
 func (r *record) load(from *pb.MovingRun) {
@@ -144,6 +148,11 @@ func (r *record) load(from *pb.MovingRun) {
 	r.tally.waited.Add(from.Saved.Move.GetWaitedNs())
 	r.tally.cpu.Add(from.Saved.Move.GetCpuNs())
 	r.uncountedReruns += int(from.Standing.GetUncountedReruns())
+	if rest := from.Standing; rest != nil {
+		r.tally.waitedBefore.Store(rest.WaitedBeforeNs)
+		r.spending.load(rest.Checks)
+		r.mending = mending{rest.Checks.GetHandedBack(), rest.FailedWork}
+	}
 }
 
 func (a *account) save(to *pb.MovingRun) {

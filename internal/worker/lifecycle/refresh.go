@@ -46,7 +46,9 @@ func (k socket) DeliverRefresh() (agent.Delivery, error) {
 	return s.report(stale), nil
 }
 
-func (k socket) DeliverSubmitOrRefresh() (agent.Delivery, error) {
+func (k socket) DeliverSubmitOrRefresh() (agent.Delivery, error) { return k.submitOrRefresh(nil) }
+
+func (k socket) submitOrRefresh(w *waiter) (agent.Delivery, error) {
 	s := k.session
 	if pending := s.deliveries.again(); len(pending.Stale) > 0 {
 		return pending, nil
@@ -55,11 +57,11 @@ func (k socket) DeliverSubmitOrRefresh() (agent.Delivery, error) {
 		return k.DeliverRefresh()
 	}
 	var stale []agent.Stale
-	repairing, err := s.submitFromAgent(func() (_ bool, err error) {
+	repairing, err := s.submitFromAgent(w, func() (_ bool, err error) {
 		stale, err = s.refreshAfterAbort()
 		return len(stale) > 0, err
 	})
-	if !repairing {
+	if !repairing || w != nil && w.failed != nil {
 		return agent.Delivery{}, err
 	}
 	return s.report(stale), nil

@@ -179,11 +179,11 @@ func (s *session) resumeOnce(saved *pb.SavedRun, last former) error {
 	if err != nil || !s.start.stale {
 		return err
 	}
-	conflicts := s.inheritedConflicts(branch.LoadStale(saved.Undelivered...)...)
-	if len(stale) > 0 {
-		if conflicts, err = s.nameConflicts(stale, s.branch.Names()); err != nil {
-			return err
-		}
+	var conflicts []*api.Conflict
+	if len(stale) == 0 {
+		conflicts = s.inheritedConflicts(branch.LoadStale(saved.Undelivered...)...)
+	} else if conflicts, err = s.nameConflicts(stale, s.branch.Names()); err != nil {
+		return err
 	}
 	hadItsChance := last.attempt == s.origin.attempt || last.attempt != 0 && !last.mended && !s.spec.Open
 	if hadItsChance && last.policy == s.origin.policy { // a new policy fails any refresh or repair
@@ -209,7 +209,11 @@ func (s *session) inheritedConflicts(undelivered ...agent.Stale) []*api.Conflict
 	if len(unheard) == 0 {
 		return nil
 	}
-	return []*api.Conflict{{Path: s.shown([]string{unheard[0].Path})[0]}}
+	first := unheard[0]
+	if first.Run == "" {
+		first.Run, _ = s.winnerOf(first.Version, map[uint64]string{0: ""}) // a run that must stop ends for that reason
+	}
+	return []*api.Conflict{{Path: s.shown([]string{first.Path})[0], Version: first.Version, Run: first.Run}}
 }
 
 // resumeAfterLoss is the source for the run's own last snapshot. If that is of no use, the run starts from the beginning.

@@ -54,6 +54,8 @@ type Run struct {
 	archivesSent  atomic.Uint32 // by moves that failed, or are under way
 	arrival       arrival
 	carried       atomic.Pointer[carried]
+	waiter        atomic.Pointer[waiter]
+	checkLost     atomic.Bool // what a check read has gone stale
 	// interruptSubmit is set while an open branch waits for the verdict on its commit.
 	interruptSubmit atomic.Pointer[context.CancelCauseFunc]
 	inSubmit        bool // it has been interrupted for a move
@@ -114,7 +116,11 @@ func New(lease context.Context, incarnation uint64, host *Host, machine Machine,
 func (r *Run) Kill() { r.kill(errKilled) }
 
 // AddWait counts time that the run waited before it was accepted.
-func (r *Run) AddWait(d time.Duration) { r.tally.waited.Add(int64(d)) }
+func (r *Run) AddWait(d time.Duration) {
+	if r.tally.waited.Add(int64(d)); !r.request.Restart { // or it was accepted long ago
+		r.tally.waitedBefore.Add(int64(d))
+	}
+}
 
 // Execute has the run accepted, calls accepted, and carries the run to its receipt. nonce is random.
 func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {

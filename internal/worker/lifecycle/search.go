@@ -36,6 +36,10 @@ func (r *Run) searchSource() search.Source {
 // submitSearches sends a submission, and follows its searches to the head for as long as the leader asks.
 func (s *session) submitSearches(submit *pb.Submit, send func() (*pb.Response, error)) (*pb.Response, error) {
 	submit.Commit.Searches, submit.Searched = s.branch.Searches()
+	isBatch := submit.Shared != nil
+	if isBatch {
+		submit.Searched = s.rider.Searched(submit.Searched)
+	}
 	for round, pauses := 1, 0; ; round++ {
 		response, err := send()
 		if response.GetStatus() != pb.Response_SEARCH_AGAIN {
@@ -44,12 +48,16 @@ func (s *session) submitSearches(submit *pb.Submit, send func() (*pb.Response, e
 		if response.Pause {
 			pauses++
 		}
-		if pauses > mostPauses {
+		if pauses > mostPauses && isBatch {
+			return nil, errSearchesMoved
+		} else if pauses > mostPauses {
 			return nil, s.branch.SearchConflict()
 		}
 		start := s.host.Clock.Now()
 		if err := s.branch.FollowSearches(response.Head); err != nil {
 			return nil, err
+		} else if isBatch && !s.rider.FollowSearches(s.ctx, response.Head) {
+			return nil, errSearchesMoved
 		}
 		submit.Commit.Searches, _ = s.branch.Searches()
 		submit.Searched.Version = response.Head

@@ -55,17 +55,34 @@ func (r *runSecrets) now() secrets.Set {
 }
 
 // Mask replaces each secret in text.
-func (r *runSecrets) Mask(text string) string { return r.now().Mask(text) }
+func (r *runSecrets) Mask(text string) string { return r.hiddenKeys().Mask(r.now().Mask(text)) }
+
+// hiddenKeys are masked too, in case a file or a variable has one. But output never waits for the rest of a key, since
+// that would tell whoever watches it that a guess had begun well.
+func (r *runSecrets) hiddenKeys() secrets.Set {
+	if r == nil {
+		return nil
+	}
+	keys := r.tenant().GetHiddenKeys()
+	if len(keys) == 0 {
+		return nil
+	}
+	return secrets.Of(&api.Tenant{HiddenKeys: keys})
+}
 
 // maskOutput masks what a program wrote, and reports whether that hid anything. If more may follow, it may hold an end back.
 func (r *runSecrets) maskOutput(text []byte, more bool) (safe, held []byte, hid bool) {
-	switch hidden := r.now(); {
-	case len(hidden) == 0:
+	hidden, keys := r.now(), r.hiddenKeys()
+	switch {
+	case len(hidden)+len(keys) == 0:
 		return text, nil, false
 	case more:
 		safe, held = hidden.MaskStream(text)
 	default:
 		safe = []byte(hidden.Mask(string(text)))
+	}
+	if len(keys) > 0 {
+		safe = []byte(keys.Mask(string(safe)))
 	}
 	if hid = !bytes.Equal(safe, text[:len(text)-len(held)]); hid {
 		r.inOutput.Store(true)
@@ -85,7 +102,7 @@ func (r *runSecrets) inherit(output *pb.Output) {
 // give returns a tenant's secrets as variables for a program, whose output they are then hidden in.
 func (r *runSecrets) give(tenant *api.Tenant) []string {
 	r.add(tenant)
-	return tenant.Secrets
+	return secrets.Variables(tenant)
 }
 
 type masking struct {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/checksetup"
@@ -33,13 +34,15 @@ func (s *session) setUpAndCheck(c check, from *branch.Branch) error {
 	if !s.attempt.Load().holds() { // or else the other's step may be waiting for this run
 		step.Waiting = s.watch.pause
 	}
+	former := s.spendOn(setupPart)
 	result, err := s.host.Setups.Prepare(s.ctx, step)
+	s.spendOn(former)
 	if exited, ok := errors.AsType[checksetup.Exited](err); ok {
 		return exited.Why
 	} else if err != nil {
 		return err
 	}
-	cpu, err := s.runWithCache(c, CheckCache{Under: result.Cache})
+	cpu, err := s.checkOnSetup(c, from, step, result)
 	result.Release(cpu)
 	return err
 }
@@ -47,7 +50,7 @@ func (s *session) setUpAndCheck(c check, from *branch.Branch) error {
 func (s *session) placeForSetup() (checksetup.Place, error) {
 	_, err := s.newCheckoutSocket()
 	return checksetup.Place{Checkout: s.checkout, Run: func(argv []string, cache string) (time.Duration, error) {
-		cpu, err := s.runWithCache(check{what: "The tenant's set-up step", argv: argv}, CheckCache{Fill: cache})
+		cpu, err := s.runWithCache(check{what: "The tenant's set-up step", name: agent.SetupStep, argv: argv}, CheckCache{Fill: cache})
 		if s.repository != nil && s.repository.Used() {
 			s.checkout.SeeHistory()
 		}
@@ -59,21 +62,33 @@ func (s *session) placeForSetup() (checksetup.Place, error) {
 }
 
 // apart gives a step a second branch like the check's, which is then thrown away. The check's own clock runs meanwhile.
-func (s *session) apart(from *branch.Branch, use func(checksetup.Place) error) (err error) {
+func (s *session) apart(from *branch.Branch, use func(checksetup.Place) error) error {
+	return s.withTwin(s.ctx, from, func(twin *session) error {
+		place, err := twin.placeForSetup()
+		if err != nil {
+			return err
+		}
+		return use(place)
+	})
+}
+
+// withTwin calls a function with the session of such a branch. Several may be in use at once. ctx must end with s.ctx.
+func (s *session) withTwin(ctx context.Context, from *branch.Branch, use func(twin *session) error) (err error) {
 	twin := &session{Run: s.Run, checked: s.checked, watch: s.watch.paused(), imposed: s.imposed}
-	twin.ctx, twin.stop = context.WithCancelCause(s.ctx)
+	twin.ctx, twin.stop = context.WithCancelCause(ctx)
 	defer twin.stop(nil)
 	twin.watch.start(twin)
 	defer twin.watch.end()
-	if twin.branch, err = from.ForCheck(twin.ctx, world{s.Run, twin.stop}, branch.Guard{Judge: judge{twin}}); err != nil {
+	if twinWorld, guard := (world{s.Run, twin.stop}), (branch.Guard{Judge: judge{twin}}); s.withOthers != nil {
+		twin.branch, err = s.withOthers(twin.ctx, twinWorld, guard)
+	} else {
+		twin.branch, err = branch.Twin(twin.ctx, twinWorld, guard, from)
+	}
+	if err != nil {
 		return twin.because(err)
 	}
 	defer twin.branch.Close()
-	place, err := twin.placeForSetup()
-	if err == nil {
-		err = use(place)
-	}
-	return twin.because(err)
+	return twin.because(use(twin))
 }
 
 func (s *session) runWithCache(c check, cache CheckCache) (cpu time.Duration, err error) {

@@ -28,6 +28,17 @@ type shelf struct {
 	size, borrowed int64
 }
 
+// A Passer is a Spill that can be told that its bytes before an offset will not be needed soon.
+type Passer interface {
+	Pass(offset int64)
+}
+
+func passTo(file io.ReaderAt, offset int64) {
+	if passer, ok := file.(Passer); ok {
+		passer.Pass(offset)
+	}
+}
+
 // A batch is some frames in their stored form, which is the same alone as in the whole.
 type batch struct {
 	first, frames int
@@ -67,6 +78,7 @@ func (s *shelf) write(encoded []byte) bool {
 		return false
 	}
 	_, err := s.file.WriteAt(encoded, s.size)
+	passTo(s.file, s.size)
 	return err == nil
 }
 
@@ -93,6 +105,7 @@ func (b *batch) read(file io.ReaderAt, buffer *[]byte) ([]byte, error) {
 		_, err := b.unshelved.MarshalToSizedBufferVT(encoded)
 		return encoded, err
 	}
+	passTo(file, b.offset)
 	if count, err := file.ReadAt(encoded, b.offset); count < len(encoded) || crc32.ChecksumIEEE(encoded) != b.sum {
 		return nil, cmp.Or(err, errors.New("the worker's disk gave back other output than was written"))
 	}

@@ -58,3 +58,37 @@ func TestTheStoredFormStaysWhileOutputGoesOn(t *testing.T) {
 		t.Errorf("it changed after it was hashed: %v", err)
 	}
 }
+
+// A passedFile knows how much of what was last written or read has not been passed.
+type passedFile struct {
+	*os.File
+	passed, mostKept int64
+}
+
+func (f *passedFile) Pass(offset int64) { f.passed = offset }
+
+func (f *passedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.mostKept = max(f.mostKept, offset+int64(len(p))-f.passed)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *passedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.mostKept = max(f.mostKept, offset+int64(len(p))-f.passed)
+	return f.File.ReadAt(p, offset)
+}
+
+func TestOutputNeedsOnlyItsLatestBatchesCached(t *testing.T) {
+	o, file := &Output{}, &passedFile{}
+	o.shelveIn(func() (_ branch.Spill, err error) {
+		file.File, err = os.CreateTemp(t.TempDir(), "")
+		return file, err
+	}, memorypool.NewPool(0).For("red"))
+	defer o.close()
+	for range 128 {
+		_, _ = o.stream(false).Write(make([]byte, 1<<15))
+	}
+	file.passed = 0
+	if _, err := io.ReadAll(o.encode(nil)); err != nil || file.mostKept == 0 || file.mostKept > 3*batchBytes {
+		t.Errorf("it needed %d bytes cached: %v", file.mostKept, err)
+	}
+}

@@ -56,7 +56,8 @@ func (r *Run) stage(ctx context.Context, uploads []storeclient.Upload) ([]*pb.St
 	}
 	r.staged = staging{uploads: make([]storeclient.Upload, len(uploads)), proofs: proofs, epoch: epoch}
 	for i, upload := range uploads {
-		r.staged.uploads[i] = storeclient.Upload{Shard: upload.Shard, Body: upload.Body}
+		// A copy, since placing the same effects again gives their bodies new ordinals.
+		r.staged.uploads[i] = storeclient.Upload{Shard: upload.Shard, Body: upload.Body.CloneVT()}
 	}
 	return proofs, nil
 }

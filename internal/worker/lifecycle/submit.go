@@ -40,13 +40,15 @@ func (s *session) seal() (err error) {
 }
 
 // submit seals the branch and asks to commit it, calling staged just before. It returns nil once the run has its receipt.
-func (s *session) submit(staged func()) error {
+func (s *session) submit(staged func()) error { return s.submitWith(nil, staged) }
+
+// submitWith is submit for a run that may have passed its check in a batch.
+func (s *session) submitWith(shared *pb.SharedCheck, staged func()) error {
 	defer s.watch.pause()()
 	exited := s.host.Clock.Now()
 	if err := s.seal(); err != nil {
 		return err
 	}
-	effects := s.effects
 	if s.exploring() {
 		return s.keepForApply()
 	}
@@ -54,32 +56,11 @@ func (s *session) submit(staged func()) error {
 		return cmp.Or[error](s.keep(), &ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run."})
 	}
 
-	rest, err := s.logChunks(effects)
+	submit, uploads, err := s.newSubmit()
 	if err != nil {
 		return err
 	}
-	uploads, err := s.placeContents(rest, true)
-	if err != nil {
-		return err
-	}
-	receipt := s.newReceipt()
-	if s.agentCPU != nil {
-		receipt.CpuUs += uint64(s.agentCPU().Microseconds())
-	}
-	ignored := s.allIgnored(effects.Ignored)
-	receipt.Ignored, receipt.IgnoredPaths = uint32(ignored.Files), s.shown(ignored.Names)
-	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
-	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
-	if submit.OwnMailboxes = effects.OwnMailboxes; !s.unbound() {
-		submit.Permit = &pb.Permit{Reviewed: s.request.Reviewed || s.request.Operator, PassedCheck: s.requiredCheck, WritePrefixes: effects.WritePrefixes}
-	}
-	if err := s.claimFamily(submit.Commit); err != nil {
-		return err
-	}
-	if submit.Output, uploads, err = s.outputBody(uploads, s.result.Bytes()); err != nil {
-		return err
-	}
-	submit.Receipt.OutputMasked = s.Output.secrets.hidInOutput()
+	submit.Shared = shared
 
 	sent := s.host.Clock.Now()
 	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
@@ -110,6 +91,42 @@ func (s *session) submit(staged func()) error {
 		return err
 	}
 	return &branch.Conflict{Stale: stale}
+}
+
+// newSubmit returns the request to commit the sealed branch, and the bodies that it needs staged.
+func (s *session) newSubmit() (*pb.Submit, []storeclient.Upload, error) {
+	effects := s.effects
+	rest, err := s.logChunks(effects)
+	if err != nil {
+		return nil, nil, err
+	}
+	uploads, err := s.placeContents(rest, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	receipt := s.newReceipt()
+	running := s.agentCPU
+	if w := s.waiter.Load(); w != nil {
+		running = w.cpu
+	}
+	if running != nil {
+		receipt.CpuUs += micros(running())
+	}
+	ignored := s.allIgnored(effects.Ignored)
+	receipt.Ignored, receipt.IgnoredPaths = uint32(ignored.Files), s.shown(ignored.Names)
+	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
+	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
+	if submit.OwnMailboxes = effects.OwnMailboxes; !s.unbound() {
+		submit.Permit = &pb.Permit{Reviewed: s.request.Reviewed || s.request.Operator, PassedCheck: s.requiredCheck, WritePrefixes: effects.WritePrefixes}
+	}
+	if err := s.claimFamily(submit.Commit); err != nil {
+		return nil, nil, err
+	}
+	if submit.Output, uploads, err = s.outputBody(uploads, s.result.Bytes()); err != nil {
+		return nil, nil, err
+	}
+	submit.Receipt.OutputMasked = s.Output.secrets.hidInOutput()
+	return submit, uploads, nil
 }
 
 // placeContents is place for each file of some effects. A chunk can hold no deltas.
@@ -205,8 +222,8 @@ func (r *Run) newReceipt() *api.Receipt {
 		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.applying().GetRun(),
 		Repairs: r.repairs + r.origin.repairs, ReadHistory: r.readHistory.Load(),
 		Refreshes: r.refreshed, FromSnapshot: r.origin.current,
-		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
-		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
+		WaitedUs: micros(time.Duration(r.tally.waited.Load())), WaitedBeforeUs: micros(time.Duration(r.tally.waitedBefore.Load())),
+		CpuUs: micros(time.Duration(r.tally.cpu.Load())), Checks: r.checkUse(),
 	}
 }
 

@@ -12,28 +12,31 @@ import (
 // A run is in its tenant's train from when its work is sealed until it ends, or its agent has work again. It waits
 // with no slot and with its clock stopped. See package train.
 
-// takeTurn reports whether some checks may start. If not, it has waited or checked ahead, and they must be listed again.
-func (s *session) takeTurn(checks []check, early *earlyResult) (ready bool, err error) {
+// takeTurn reports whether some checks may start. If not, it has waited or checked with others' changes. The run may
+// then have landed in a batch, and otherwise the checks must be listed again.
+func (s *session) takeTurn(checks []check, early *earlyResult, staged func()) (ready bool, err error) {
 	if s.rider == nil && s.optimized() {
 		s.rider = newRider(s.Run)
 	}
-	s.rider.Board(s.branch, len(checks), checks[len(checks)-1].argv)
-	if ahead := s.rider.TakeAhead(); ahead != nil {
-		return false, s.checkAhead(checks[0], ahead, early)
+	s.rider.Board(s.branch, s.effects, len(checks), checks[len(checks)-1].argv, s.mayShare(checks))
+	if s.rider != nil && !s.rider.HasTurn() && s.rider.Ahead() == nil {
+		return false, s.awaitTurn()
 	}
-	hadTurn := s.rider == nil || s.rider.HasTurn()
-	if err := s.awaitTurn(); err != nil {
-		return false, err
-	}
-	if s.leave == nil && (early.argv == nil || s.rider.HasAhead()) { // a result that is at hand needs no sandbox
+	if s.leave == nil && (early.argv == nil || !s.rider.HasTurn()) { // a result that is at hand needs no sandbox
 		return false, s.reenterSlot()
 	}
-	return hadTurn, nil
+	if ahead := s.rider.Ahead(); ahead != nil && !s.takeSearches() {
+		early.drop()
+		return false, nil
+	} else if ahead != nil {
+		return false, s.checkWithOthers(checks, ahead, early, staged)
+	}
+	return true, nil
 }
 
 func (s *session) awaitTurn() error {
 	defer s.watch.pause()()
-	return s.rider.Await(s.ctx, s.leaveSlot)
+	return s.rider.Await(s.ctx, s.offer, s.leaveSlot)
 }
 
 func (s *session) leaveTrain() {

@@ -70,7 +70,7 @@ func (w *watch) arm() {
 // Nor is an agent that will keep its work: a stale read costs it little.
 func (w *watch) protectAt() time.Duration {
 	s, attempt := w.session, w.session.attempt.Load()
-	needless := !s.optimized() || s.spec.Open || s.willRepair.Load()
+	needless := !s.optimized() || s.spec.Open || s.willRepair.Load() || s.checksLightly()
 	if attempt.ProtectAfterMs == 0 || w.protected == attempt.Attempt || w.pauses > 0 || needless {
 		return math.MaxInt64
 	}
@@ -155,6 +155,15 @@ func (w *watch) paused() watch {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return watch{used: w.elapsedLocked(), pauses: 1, renewal: w.renewal}
+}
+
+// takeOver goes on, once it is resumed, from a check's watch that had come to this age. That one had the run's subscription.
+func (w *watch) takeOver(age time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.used = max(w.used, age); w.subscribed >= 0 {
+		w.subscribed = staleSubscription
+	}
 }
 
 // restart starts the next attempt's clock.

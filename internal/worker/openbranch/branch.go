@@ -71,6 +71,7 @@ type Branch struct {
 // A commit is one request to commit, which any number of calls may wait for.
 type commit struct {
 	message string
+	mends   bool
 	lost    bool
 	answer  *api.BranchConflict // the last that this worker gave
 }
@@ -133,7 +134,7 @@ func (b *Branch) commit(ctx context.Context, request *api.CommitRequest, reply *
 			return fmt.Errorf("a branch may be asked to commit %d times at most", maxCalls)
 		}
 		if b.pending == nil {
-			b.pending = &commit{message: request.Message}
+			b.pending = &commit{message: request.Message, mends: request.Mends}
 			b.notify()
 		}
 		b.commits[request.Call] = b.pending

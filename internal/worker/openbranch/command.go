@@ -26,8 +26,9 @@ const (
 )
 
 var (
-	errUntold = errors.New("the branch has lost work to a conflict: ask it to commit to learn more, then do that work again")
-	errCutOff = errors.New("the branch's sandbox ended before the command did")
+	errUntold      = errors.New("the branch has lost work to a conflict: ask it to commit to learn more, then do that work again")
+	errUntoldCheck = errors.New("a check has failed on the branch's work: ask it to commit to learn more")
+	errCutOff      = errors.New("the branch's sandbox ended before the command did")
 )
 
 // A command is what its caller sees of one program. Its fields are guarded by Branch.mu.
@@ -94,6 +95,8 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	switch {
 	case len(argv) == 0:
 		return errors.New("there is no command to start")
+	case b.untold && b.conflict.GetFailedCheck() != nil:
+		return errUntoldCheck
 	case b.untold:
 		return errUntold
 	case len(b.commands) >= maxCalls:

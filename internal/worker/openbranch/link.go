@@ -127,12 +127,12 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 			l.stop()
 			return true
 		}
-		conflict, message := b.conflict, b.pending.message
+		conflict, message, mends := b.conflict, b.pending.message, b.pending.mends
 		if b.mayBeRepaired(l) {
 			b.unlocked(func() {
 				b.still.Lock()
 				defer b.still.Unlock()
-				conflict = l.open.Commit(message)
+				conflict = l.open.Commit(message, mends)
 			})
 		}
 		if conflict == nil {

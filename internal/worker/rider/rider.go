@@ -12,7 +12,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/branchyard/branchyard/internal/worker/blame"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/searchers"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -48,73 +50,108 @@ type Rider struct {
 	// standing is the latest that is known, and is nil outside the train.
 	standing *pb.Turn
 	onTurn   bool
-	// ahead is what the run has been told to check on, and isAhead says that it has been since it asked.
+	// ahead is what the run has been told to check with, and isAhead says that it has been since it asked.
 	ahead   *pb.Ahead
 	isAhead bool
+	// searches has those of the passengers in ahead.
+	searches *searchers.Batch
+	// cargo has the changes of sealed, unless they are too large.
+	sealed *branch.Effects
+	cargo  *pb.Cargo
+	// unstaged says that the leader no longer takes the word of the stores that have its last offer.
+	unstaged bool
 	// steppedBack is set once a check has been stopped for ErrTooSoon. Only one at its turn is, so that the run gets somewhere.
 	steppedBack bool
 }
 
 // Board has the run ask for turns to check a sealed branch with some commands, unless it does so already.
-// Only a single check is ever made ahead.
-func (r *Rider) Board(sealed *branch.Branch, commands int, last []string) {
-	if r == nil || r.standing != nil {
+// Only a single check is ever made ahead, or shared.
+func (r *Rider) Board(sealed *branch.Branch, effects *branch.Effects, commands int, last []string, mayShare bool) {
+	if r == nil {
 		return
 	}
-	kind, area := xxhash.Sum64String(strings.Join(last, "\x00")), uint64(0)
-	stake := branch.StakeOf(sealed)
-	for dir := range stake.Dirs {
-		area += xxhash.Sum64String(dir)
+	if r.standing == nil {
+		kind, area := xxhash.Sum64String(strings.Join(last, "\x00")), uint64(0)
+		stake := branch.StakeOf(sealed)
+		for dir := range stake.Dirs {
+			area += xxhash.Sum64String(dir)
+		}
+		r.standing = &pb.Turn{Kind: kind, Area: area, GoesAhead: commands == 1, Changes: sample(stake.Changes, mostChanges), Reads: sample(stake.Reads, mostReads)}
 	}
-	r.standing = &pb.Turn{Kind: kind, Area: area, GoesAhead: commands == 1, Changes: sample(stake.Changes, mostChanges), Reads: sample(stake.Reads, mostReads)}
+	if r.sealed != effects {
+		r.sealed = effects
+		r.cargo, _ = branch.CargoOf(sealed, cargoBytes) // without that, the others wait
+	}
+	r.standing.Shares = mayShare && r.cargo != nil && r.standing.GoesAhead
 }
 
-// Await returns once the run has the turn, or has something for TakeAhead. If that may take a wait, it first calls stepOut.
-func (r *Rider) Await(ctx context.Context, stepOut func()) error {
+// Await returns once the run has the turn, has something for Ahead, or must make its offer again.
+// If that may take a wait, it first calls stepOut.
+func (r *Rider) Await(ctx context.Context, offer func(stageAgain bool) (*pb.Submit, error), stepOut func()) error {
 	if r == nil || r.onTurn {
 		return nil
 	}
 	response, err := &pb.Response{NotYourTurn: true}, error(nil)
 	if !r.isAhead { // or it has a place already
-		response, err = r.Call(ctx, r.next(pb.Turn_ASKS))
+		response, err = r.Call(ctx, r.asking(pb.Turn_ASKS))
 	}
 	if err == nil && response.NotYourTurn && response.Ahead == nil {
+		turn := r.asking(pb.Turn_WAITS)
+		if turn.Shares {
+			if turn.Offer, err = offer(r.unstaged); err != nil {
+				return err
+			}
+			turn.Cargo = r.cargo
+		}
 		stepOut()
-		response, err = r.Call(ctx, r.next(pb.Turn_WAITS))
+		response, err = r.Call(ctx, turn)
 	}
-	r.ahead, r.isAhead = response.GetAhead(), response.GetAhead() != nil
-	r.onTurn, r.standing.Lost, r.standing.Early = err == nil && !r.isAhead, false, pb.Turn_NONE
-	return err
+	if r.unstaged = response.GetStatus() == pb.Response_STAGE_AGAIN; err != nil || response.Status != pb.Response_OK {
+		return err
+	}
+	r.ahead, r.isAhead = response.Ahead, response.Ahead != nil
+	r.onTurn, r.standing.Lost, r.standing.Early = !response.NotYourTurn, false, pb.Turn_NONE
+	r.standing.Named, r.standing.Near = nil, nil
+	return nil
 }
 
-// TakeAhead returns, once, what the run has been told to check on top of.
-func (r *Rider) TakeAhead() (ahead *pb.Ahead) {
-	if r != nil {
-		ahead, r.ahead = r.ahead, nil
+// asking returns a Turn that may be answered with a check to make, for which the leader rebases the run's edits.
+func (r *Rider) asking(step pb.Turn_Step) *pb.Turn {
+	turn := r.next(step)
+	if turn.GoesAhead {
+		turn.Cargo = pb.EditsOf(&pb.Cargo{Mutations: r.sealed.Mutations})
 	}
-	return ahead
+	return turn
 }
 
-// HasAhead reports whether TakeAhead would return anything.
-func (r *Rider) HasAhead() bool { return r != nil && r.ahead != nil }
+// Ahead returns the others' changes that the run has been told to check with, until Ended.
+func (r *Rider) Ahead() *pb.Ahead {
+	if r == nil {
+		return nil
+	}
+	return r.ahead
+}
 
-// Load comes before a check, and lets others check on top of the run's sealed branch.
+// Load comes before a check, and lets others check on top of the run's changes.
 // missed says that a check which it made ahead was of no use.
-func (r *Rider) Load(ctx context.Context, sealed *branch.Branch, missed bool) {
+func (r *Rider) Load(ctx context.Context, missed bool) {
 	if r != nil {
 		turn := r.next(pb.Turn_CHECKS)
-		turn.Cargo, _ = branch.CargoOf(sealed, cargoBytes) // without that, the others wait
-		turn.Missed = missed
+		turn.Cargo, turn.Missed = r.cargo, missed
 		_, _ = r.Call(ctx, turn) // the check's own calls meet any error
 	}
 }
 
-// WentAhead says that a check which was made ahead has ended.
-func (r *Rider) WentAhead(check *branch.Branch, passed bool) {
-	r.learn(check)
-	if r.standing.Early = pb.Turn_WENT_BADLY; passed {
-		r.standing.Early = pb.Turn_WENT_WELL
+// Ended says what came of a check with others' changes, and what it printed if it failed. Its branch is nil if it never began.
+func (r *Rider) Ended(check *branch.Branch, result pb.Turn_Early, output string) {
+	if result == pb.Turn_WENT_BADLY && len(r.ahead.GetPassengers()) > 0 {
+		own := []*pb.Cargo{{Mutations: r.sealed.Mutations}}
+		r.standing.Named, r.standing.Near = blame.Of(output, slices.Concat(r.ahead.Cargoes, own, r.ahead.Passengers))
 	}
+	if check != nil {
+		r.learn(check)
+	}
+	r.ahead, r.searches, r.onTurn, r.standing.Early = nil, nil, false, result
 }
 
 // HasTurn reports whether others may be waiting for the run.
@@ -176,7 +213,7 @@ func (r *Rider) Passed(ctx context.Context, check *branch.Branch, replayable boo
 func (r *Rider) Lost(check *branch.Branch) {
 	if r != nil {
 		r.learn(check)
-		r.onTurn, r.standing.Lost, r.standing.GoesAhead = false, true, false
+		r.onTurn, r.standing.Lost, r.standing.GoesAhead, r.standing.Shares = false, true, false, false
 	}
 }
 
@@ -185,7 +222,7 @@ func (r *Rider) Leave(ctx context.Context) {
 	if r != nil && r.standing != nil {
 		r.standing = &pb.Turn{}
 		_, _ = r.Call(ctx, r.next(pb.Turn_LEAVES)) // or its turn lapses
-		r.standing, r.onTurn, r.ahead, r.isAhead = nil, false, nil, false
+		r.standing, r.onTurn, r.ahead, r.isAhead, r.sealed, r.cargo, r.searches = nil, false, nil, false, nil, nil, nil
 	}
 }
 

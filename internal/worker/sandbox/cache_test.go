@@ -44,7 +44,7 @@ func TestAFullCacheIsTrimmedForLaterCommandsOnly(t *testing.T) {
 		filepath.Dir(outside)), "")
 	other := shell("find /cache -mindepth 1 -printf '%P\\n' | sort")
 	other.Tenant = "../test"
-	expect(t, runner, other, ".pip\n.pip/http\n.pip/http-v2")
+	expect(t, runner, other, "")
 
 	var live bytes.Buffer
 	first := withSmallCache(`cd /cache; head -c 2000000 /dev/zero >big; cat pipe; wc -c <big`)

@@ -24,7 +24,10 @@ func cacheEnvironment(command *Command) []string {
 	if command.ColdCache { // all of its cache is its own
 		return []string{"XDG_CACHE_HOME=" + confine.Cache, "GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules}
 	}
-	return []string{"XDG_CACHE_HOME=" + ownCaches, "GOMODCACHE=" + confine.Home + "/" + buildcache.OwnGoModules}
+	return []string{
+		"XDG_CACHE_HOME=" + ownCaches, "GOMODCACHE=" + confine.Home + "/" + buildcache.OwnGoModules,
+		"BRANCHYARD_PIP_FILES=" + confine.Cache + "/" + buildcache.PipFiles, // for python/_branchyard_pip.py
+	}
 }
 
 // goCacheEnvironment lets an agent reach Go's shared cache only through the cache program. A go command that is too

@@ -16,11 +16,11 @@ func TestOnlyKnownCachesAreShared(t *testing.T) {
 	for _, command := range []*Command{{}, {ImageEnv: image}} {
 		var shared []string
 		for _, pair := range environment(command) {
-			if name, value, _ := strings.Cut(pair, "="); strings.Contains(value, confine.Cache) || strings.Contains(value, confine.PipCache) {
+			if name, value, _ := strings.Cut(pair, "="); strings.Contains(value, confine.Cache) {
 				shared = append(shared, name)
 			}
 		}
-		if want := []string{"GOCACHEPROG"}; !slices.Equal(shared, want) {
+		if want := []string{"BRANCHYARD_PIP_FILES", "GOCACHEPROG"}; !slices.Equal(shared, want) {
 			t.Errorf("with the image's %q, %q lead to the shared cache, want %q", command.ImageEnv, shared, want)
 		}
 	}
@@ -42,31 +42,4 @@ func TestAnImagesPathsInTheCacheAreTheRunsOwn(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestOfPipsCachesOnlyTheDownloadsAreShared(t *testing.T) {
-	runner := newRunner(t, Options{})
-	const fill = "cd " + confine.PipCache + `; for folder in http http-v2 wheels; do mkdir -p $folder/a && touch $folder/a/b; done`
-	const look = "cd " + confine.PipCache + `; echo http/a/* http-v2/a/* $(find . -path "./wheels/*" -type f)`
-	kill := background(t, runner, shell(fill+"; echo; sleep 1000"))
-	expect(t, runner, shell(look), "http/a/b http-v2/a/b")
-	kill()
-	settle(runner)
-	runner.pool.evict(func(*sandbox) bool { return true })
-	expect(t, runner, shell(fill+"; "+look), "http/a/b http-v2/a/b ./wheels/a/b")
-	settle(runner)
-	expect(t, runner, shell(look), "http/a/b http-v2/a/b")
-}
-
-func TestPipIsWarmAgainAfterItsCacheWasRemoved(t *testing.T) {
-	runner := newRunner(t, Options{})
-	expect(t, runner, shell("rm -r /cache/.pip"), "")
-	settle(runner)
-	expect(t, runner, shell("cd "+confine.PipCache+" && mkdir http/a http-v2/a"), "")
-}
-
-func TestAPipeInPlaceOfPipsCacheStopsNoCommand(t *testing.T) {
-	runner := newRunner(t, Options{})
-	expect(t, runner, shell("rm -r /cache/.pip; mkfifo /cache/.pip"), "")
-	expect(t, runner, shell("true"), "")
 }

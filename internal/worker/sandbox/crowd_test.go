@@ -1,8 +1,10 @@
 package sandbox
 
 import (
+	"context"
 	"flag"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -36,4 +38,31 @@ func BenchmarkCrowd(b *testing.B) {
 		})
 		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "runs/s")
 	})
+}
+
+// BenchmarkColdCrowd starts commands all at once on a new runner, and lets none end. Give it a count: -benchtime 1000x.
+func BenchmarkColdCrowd(b *testing.B) {
+	hosttest.NeedMount(b)
+	runner, world := newRunner(b, Options{}), branchtest.New(b, nil)
+	ctx, stop := context.WithCancel(b.Context())
+	var starting, running sync.WaitGroup
+	starting.Add(b.N)
+	b.ResetTimer()
+	for i := range b.N {
+		started := sync.OnceFunc(starting.Done)
+		command := &Command{
+			Argv: []string{"/bin/sleep", "1000"}, Tenant: fmt.Sprint(i % 40), Branch: world.Branch(branch.Options{}),
+			Started: func(Probe) { started() },
+		}
+		running.Go(func() {
+			defer started()
+			if _, err := runner.Run(ctx, command); err != nil {
+				b.Error(err)
+			}
+		})
+	}
+	starting.Wait()
+	b.StopTimer()
+	stop()
+	running.Wait()
 }

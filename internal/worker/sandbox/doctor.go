@@ -29,6 +29,7 @@ const (
 	CheckPause   = "pausing"
 	CheckCgroups = "cgroups"
 	CheckVolumes = "scratch on disk"
+	CheckMarks   = "fast checks"
 )
 
 // Doctor tries everything that a worker needs, by making real sandboxes and cgroups.
@@ -39,6 +40,7 @@ func Doctor(context.Context) []Check {
 		newCheck(CheckPause, false, trySandbox(nil, tryPause)),
 		newCheck(CheckCgroups, false, tryCgroups()),
 		newCheck(CheckVolumes, false, trySandbox(needVolumes, nil)),
+		newCheck(CheckMarks, false, tryMarks()),
 	}
 }
 
@@ -88,6 +90,13 @@ func trySandbox(adjust func(*Runner, *shape) error, inspect func(init int) error
 func tryPause(init int) error {
 	if err := freeze.Allowed(init); err != nil {
 		return fmt.Errorf("%w. Checks, repairs and typed changes to open files need it: keep kernel.yama.ptrace_scope under 3, and run no tracer on the worker", err)
+	}
+	return nil
+}
+
+func tryMarks() error {
+	if err := marksUnavailable(); err != nil {
+		return fmt.Errorf("%w. Each write of a check then waits for the worker: run that as root, on x86-64, on a kernel with BPF and BTF", err)
 	}
 	return nil
 }

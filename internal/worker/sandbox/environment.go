@@ -6,10 +6,11 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/hiddenkey"
 )
 
 var defaultEnvironment = []string{
-	"PATH=" + confine.BinaryDir + ":/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/local/go/bin",
+	"PATH=" + confine.BinaryDir + ":" + confine.UsualPath,
 	"HOME=" + confine.Home,
 	"PWD=" + confine.Workspace,
 	"USER=agent",
@@ -34,19 +35,23 @@ const sanitizerOptions = "ASAN_OPTIONS=detect_leaks=0"
 const ownHosts = "localhost,.localhost,sandbox,127.0.0.1,127.0.0.0/8,0.0.0.0,::1"
 
 // proxyEnvironment leads programs to the proxy. In a list, its settings follow the image's, and so prevail.
-func proxyEnvironment(imageEnv []string) []string {
+func proxyEnvironment(imageEnv []string, hasTrust bool) []string {
 	extend := func(name, separator, value string) string {
 		if first, _ := lastValue(imageEnv, name); first != "" {
 			value = first + separator + value
 		}
 		return name + "=" + value
 	}
-	return []string{
+	java, trust := javaProxyOptions, []string(nil)
+	if hasTrust {
+		java, trust = java+" "+hiddenkey.JavaOptions, hiddenkey.Environment()
+	}
+	return append([]string{
 		"HTTPS_PROXY=http://" + confine.ProxyAddress, "https_proxy=http://" + confine.ProxyAddress,
 		extend("NO_PROXY", ",", ownHosts), extend("no_proxy", ",", ownHosts),
 		"NODE_USE_ENV_PROXY=1", // otherwise Node's fetch ignores the rest
-		extend("JAVA_TOOL_OPTIONS", " ", javaProxyOptions),
-	}
+		extend("JAVA_TOOL_OPTIONS", " ", java),
+	}, trust...)
 }
 
 // javaProxyOptions say the same to the JVM, which reads no variable about proxies. The last is for Maven 3.9 and later.
@@ -62,7 +67,7 @@ func environment(command *Command) []string {
 	}
 	var proxy []string
 	if command.Proxy != nil {
-		proxy = proxyEnvironment(image)
+		proxy = proxyEnvironment(image, command.Trust != "")
 	}
 	lists := [][]string{
 		defaultEnvironment, cacheEnvironment(command), imageEnvironment(image), proxy, goCacheEnvironment(command), command.Env,
@@ -78,6 +83,9 @@ func environment(command *Command) []string {
 				positions[name], pairs = len(pairs), append(pairs, pair)
 			}
 		}
+	}
+	if at := positions["PATH"]; command.StandsInForGo {
+		pairs[at] = strings.Replace(pairs[at], "=", "="+path.Dir(confine.GoStandIn)+":", 1)
 	}
 	return pairs
 }

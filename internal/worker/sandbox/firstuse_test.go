@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"testing"
@@ -40,8 +41,8 @@ const printTmpType = `awk '$2 == "/tmp" { type = $3 } END { print type }' /proc/
 
 func TestEveryFirstUseOfTheTemporaryFoldersReachesTheVolume(t *testing.T) {
 	hosttest.NeedLoopDevices(t)
-	runner := newRunner(t, Options{})
-	for _, script := range []string{
+	runner, deferring := newRunner(t, Options{}), newDeferringRunner(t)
+	for i, script := range []string{
 		`echo >/tmp/a`, `mkdir /tmp/a`, `mkfifo /tmp/a`, `ln -sT / /tmp/a`, `cd /tmp; echo >a`,
 		`echo >/cache/a; cp /cache/a /tmp`, `mkdir -p ~/b/c; mv ~/b /tmp/a`,
 		`ln -sT /tmp /dev/shm/link; echo >/dev/shm/link/a`,
@@ -56,5 +57,6 @@ func TestEveryFirstUseOfTheTemporaryFoldersReachesTheVolume(t *testing.T) {
 		expect(t, runner, shell("set -e; "+script+"; ls /tmp; "+printTmpType), "a\next4")
 		settle(runner)
 		runner.pool.evict(func(*sandbox) bool { return true })
+		expect(t, deferring, shellOf(fmt.Sprint(i), "set -e; "+printTmpType+"; "+script+"; ls /tmp; "+printTmpType), "overlay\na\next4")
 	}
 }

@@ -27,14 +27,15 @@ func (s *sandbox) offerGoModules(fs branch.FS, file string) {
 		return
 	}
 	defer shared.Close()
+	if !buildcache.HasGoModules(shared) {
+		return
+	}
+	s.provideVolume()
 	home, err := os.OpenRoot(s.root() + confine.Home)
 	if err != nil {
 		return
 	}
 	defer home.Close()
-	if !buildcache.HasGoModules(shared) {
-		return
-	}
 	sums, _ := fs.Peek(file, mostSumBytes) // the program meets any error when it reads
 	asAgent(func() { buildcache.OfferGoModules(string(sums), shared, home) })
 }

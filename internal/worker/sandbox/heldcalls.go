@@ -15,6 +15,9 @@ func (s *sandbox) decide(call *heldCall, answer func(unix.Errno) error) {
 	switch call.number {
 	case unix.SYS_FALLOCATE:
 		s.sentOrAllocated.Store(true)
+		if s.watch != nil && call.arguments[1]&unix.FALLOC_FL_PUNCH_HOLE != 0 {
+			s.watch.ExpectHole()
+		}
 		s.allocate(int64(call.arguments[3]), answer)
 		return
 	case unix.SYS_SENDMSG, unix.SYS_SENDMMSG:

@@ -12,12 +12,12 @@ var droppedFromImages = []string{
 	"HOME", "PWD", "USER", "TMPDIR", "XDG_CACHE_HOME", "GOMODCACHE", "GOPATH", "CARGO_HOME", "CLAUDE_ENV_FILE",
 }
 
-// imagePath returns the folders other than /usr/bin and /bin in which an image may have programs.
+// imagePath returns the folders in which an image may have programs.
 func imagePath(pairs []string) string {
 	if folders, found := lastValue(pairs, "PATH"); found {
 		return folders
 	}
-	return "/usr/local/bin"
+	return confine.UsualPath
 }
 
 func lastValue(pairs []string, name string) (string, bool) {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
 )
 
 // launcher is the worker's handle on its launcher process, which is started on first use and after its death.
@@ -18,6 +19,8 @@ type launcher struct {
 	process *os.Process
 	control confine.Channel
 	ended   chan struct{}
+	// gate is nil until one of the process's sandboxes has needed it.
+	gate *tempdisk.Gate
 	// failure is why it last could not be started, until it has been.
 	failure atomic.Pointer[error]
 }
@@ -37,6 +40,16 @@ func (l *launcher) launch(setup *confine.Setup) (confine.Channel, error) {
 		return confine.Channel{}, fmt.Errorf("start the launcher: %w", err)
 	}
 	return l.request(setup)
+}
+
+// guard is tempdisk.Gate.Guard, for a gated sandbox that it has launched.
+func (l *launcher) guard(initPID int, asked func(isUse bool)) (unguard func(), err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.gate == nil {
+		return nil, errors.New("the launcher is gone")
+	}
+	return l.gate.Guard(initPID, asked)
 }
 
 // retry starts a launcher that could not be started. No command may come to do that, once the failure is known.
@@ -59,7 +72,15 @@ func (r *Runner) Unusable() error {
 	return nil
 }
 
-func (l *launcher) request(setup *confine.Setup) (confine.Channel, error) {
+func (l *launcher) request(setup *confine.Setup) (_ confine.Channel, err error) {
+	if setup.Gated {
+		if l.gate == nil {
+			if l.gate, err = tempdisk.OpenGate(); err != nil {
+				return confine.Channel{}, err
+			}
+		}
+		setup.Volume = l.gate.Mount()
+	}
 	control, remote, err := confine.NewChannel()
 	if err != nil {
 		return control, err
@@ -110,5 +131,8 @@ func (l *launcher) reap() {
 	l.control.Close()
 	_ = l.process.Kill() // it may be dead already
 	<-l.ended
-	l.process = nil
+	if l.gate != nil {
+		l.gate.Close()
+	}
+	l.process, l.gate = nil, nil
 }

@@ -43,7 +43,7 @@ func TestAWatchedProgramGetsItsSignals(t *testing.T) {
 	const script = `
 		trap 'echo trapped' USR1; kill -USR1 $$
 		sleep 99 & state() { cut -d' ' -f3 /proc/$!/stat; }
-		kill -STOP $!; until state | grep -qi t; do :; done
+		kill -STOP $!; until grep -q '^ShdPnd:.0*$' /proc/$!/status && state | grep -qi t; do :; done # the tracer's stops look the same
 		kill $!; sleep 0.1; state | grep -qi t && echo stopped
 		kill -CONT $!; wait $! 2>/dev/null; echo $?
 		kill -STOP 1 2>/dev/null; seq 100000 | head -1`

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/base/kernelfile"
 )
 
 // process is a pidfd. Unlike a process id, it can never come to mean another process.
@@ -27,7 +29,8 @@ func (p *process) kill() {
 // id returns the process's id as the worker sees it.
 func (p *process) id() (pid int, err error) {
 	err = p.call(func(fd int) error {
-		info, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
+		var buffer [256]byte
+		info, err := kernelfile.Read(fmt.Sprint("/proc/self/fdinfo/", fd), buffer[:])
 		if err == nil {
 			_, rest, _ := strings.Cut(string(info), "\nPid:")
 			_, err = fmt.Sscan(rest, &pid)

@@ -9,7 +9,11 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/limitwatch"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/noroom"
 )
+
+// marksUnavailable says why a check's writes must stop for its tracer, or returns nil. Tests replace it.
+var marksUnavailable = noroom.Unavailable
 
 // refused passes an error on to the running command's Refused.
 func (s *sandbox) refused(err error) {
@@ -28,7 +32,7 @@ func (s *sandbox) watchLimits() (err error) {
 		folders = append(folders, confine.TemporaryFolders[0])
 	}
 	s.watch, err = limitwatch.Start(limitwatch.Options{
-		Init: s.initPID, Folders: folders, LimitsData: s.setup.DataBytes != 0, Charge: s.tenant.Charge,
+		Init: s.initPID, Folders: folders, Marked: s.setup.Marked, LimitsData: s.setup.DataBytes != 0, Charge: s.tenant.Charge,
 		Wake: func() {
 			_ = s.init.call(func(fd int) error { return unix.PidfdSendSignal(fd, unix.SIGURG, nil, 0) }) // it may be gone
 		},

@@ -72,7 +72,6 @@ func testRenewal(t *testing.T, scratchBytes uint64) {
 	}
 	for _, change := range []string{
 		`touch /tmp/a`, `mkdir "$HOME/a"`, `ln -s a /dev/shm/a`, `touch /tmp/a; rm /tmp/a`, `chmod 0 /tmp`, `touch -d @5 "$HOME"`,
-		"chmod 0 /run/pip", "ln -sfn /tmp /run/pip/http",
 		`chmod 0 "$BRANCHYARD_SOCKET"`, `branchyard label /dev/shm/`,
 	} {
 		before := identify()

@@ -9,12 +9,17 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/tempdisk"
 )
 
 var killed = Result{ExitCode: 128 + int(syscall.SIGKILL), Killed: true}
 
 // run runs one command in a ready sandbox.
-func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
+func (s *sandbox) run(ctx context.Context, command *Command) (result Result, err error) {
+	if command.Rooted != nil {
+		ended := command.Rooted(s.root())
+		defer func() { ended(err == nil && result.ExitCode == 0 && !result.Killed) }()
+	}
 	s.running.Store(command)
 	defer s.running.Store(nil)
 	defer s.serve(ctx, command).stop()
@@ -27,7 +32,7 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 		command.Streaming(streams.catchUp)
 	}
 
-	result, err := s.execute(ctx, command, streams.remote)
+	result, err = s.execute(ctx, command, streams.remote)
 	if s.temporary != nil {
 		result.ScratchFull = s.temporary.Check()
 	}
@@ -38,6 +43,11 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 		// Nothing of the command may run on once the caller has its answer.
 		s.init.kill()
 		err = errors.Join(err, s.init.wait())
+	}
+	if failure := result.ScratchFull; failure != nil && !errors.Is(failure, tempdisk.ErrFull) {
+		result.ScratchFull, err = nil, errors.Join(failure, err)
+	} else if failure != nil && err != nil { // it was killed for lack of a volume
+		return Result{ExitCode: killed.ExitCode, ScratchFull: failure}, nil
 	}
 	var groupErr error
 	result.OutOfMemory, groupErr = s.group.OutOfMemory()

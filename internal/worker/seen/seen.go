@@ -1,13 +1,15 @@
 // Package seen lets the result of a step on one check's branch stand for running that step on another.
 //
-// A Record has all that the step saw, by value: each file's type, mode and bytes, and each miss, listing and search.
-// The step would do the same on any branch that shows the same, but for what it takes from times, chance or the network.
+// A Record has all that the step saw, by value: each file's type, mode and bytes, the order of their times, and each
+// miss, listing and search. The step would do the same on any branch that shows the same, but for what it takes from
+// the clock, chance or the network.
 // Asking a branch whether it does records those reads there. So the leader validates them as if the step had run.
 package seen
 
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"syscall"
@@ -21,6 +23,12 @@ type Record struct {
 	observed branch.Observation
 	sorted   []string
 	parts    []part
+	// order is zero if times do not matter to the step.
+	order Digest
+	// leftOut has the folders whose files are not among its writes.
+	leftOut branch.ScratchFolders
+	// bytecode has the source of each of Python's compiled files that was current.
+	bytecode map[string]string
 }
 
 // A part has some names that are compared together. The first are few, since another checkout may differ early.
@@ -34,14 +42,44 @@ type Digest = [sha256.Size]byte
 
 // Take is Of for all that a step did since Checkout.Observe. The result is nil if no record can hold all of that.
 func Take(checkout *branch.Checkout) (*Record, error) {
+	r, err := take(checkout)
+	if r == nil || r.observed.CopiesTimes {
+		return nil, err
+	}
+	return r, nil
+}
+
+func take(checkout *branch.Checkout) (*Record, error) {
 	observed, err := checkout.Observed()
 	if err != nil || observed.Partial {
 		return nil, err
 	}
-	return Of(checkout, *observed)
+	r, err := Of(checkout, *observed)
+	if err != nil {
+		return nil, err
+	} else if r.order, err = checkout.Order(r.sorted, observed.Dated); err != nil {
+		return nil, err
+	}
+	r.bytecode = r.currentBytecode(checkout)
+	return r, nil
+}
+
+// TakeLast is Take for a step after which no program runs on the checkout. Its writes leave out whole folders of scratch.
+func TakeLast(checkout *branch.Checkout) (*Record, error) {
+	r, err := take(checkout)
+	if r == nil {
+		return nil, err
+	} else if r.leftOut, err = checkout.ScratchFolders(); err != nil {
+		return nil, err
+	}
+	isLeftOut := func(path string) bool { return r.leftOut.Around(path) != "" }
+	r.observed.Writes = slices.Clone(slices.DeleteFunc(r.observed.Writes, func(w branch.Write) bool { return isLeftOut(w.Path) }))
+	r.observed.Targets = slices.DeleteFunc(r.observed.Targets, isLeftOut)
+	return r, nil
 }
 
 // Of returns the record of an observation, from which the caller may have removed what does not matter to it.
+// It has no times.
 func Of(checkout *branch.Checkout, observed branch.Observation) (*Record, error) {
 	const mostNames = 256
 	r := &Record{observed: observed, sorted: slices.Sorted(slices.Values(observed.Names))}
@@ -64,6 +102,11 @@ func (r *Record) HoldsOn(checkout *branch.Checkout) (holds bool, shown Digest, e
 			return false, shown, err
 		}
 	}
+	if r.order != (Digest{}) {
+		if shown, err = checkout.Order(r.sorted, r.observed.Dated); err != nil || shown != r.order {
+			return false, shown, err
+		}
+	}
 	for _, search := range r.observed.Searches {
 		hits, err := checkout.Branch().Search(search.Query)
 		if branch.Errno(err) == syscall.EINVAL { // the step would be told so
@@ -74,6 +117,30 @@ func (r *Record) HoldsOn(checkout *branch.Checkout) (holds bool, shown Digest, e
 	}
 	return true, Digest{}, nil
 }
+
+// Bytes is about how much memory the record takes.
+func (r *Record) Bytes() int64 {
+	const ownBytes, nameBytes = 512, 64
+	bytes := ownBytes + len(r.observed.Searches)*ownBytes
+	for _, name := range r.observed.Names {
+		bytes += len(name) + nameBytes
+	}
+	for _, search := range r.observed.Searches {
+		bytes += len(fmt.Sprint(search.Query))
+	}
+	return int64(bytes)
+}
+
+// FirstWrite returns a path that the step left changed, or nothing.
+func (r *Record) FirstWrite() string {
+	if len(r.observed.Writes) == 0 {
+		return ""
+	}
+	return r.observed.Writes[0].Path
+}
+
+// HasTraits reports whether the step left a hard link, or a directory with another mode. Those need no write.
+func (r *Record) HasTraits() bool { return r.observed.HasTraits() }
 
 // WrittenBytes is how much SaveWrites gives.
 func (r *Record) WrittenBytes() (bytes int64) {
@@ -100,19 +167,25 @@ func (r *Record) SaveWrites(checkout *branch.Checkout, to io.Writer) error {
 	return nil
 }
 
-// Redo makes the step's writes, scratch included, on a checkout on which the record holds. It takes what SaveWrites gave.
-func (r *Record) Redo(checkout *branch.Checkout, saved io.Reader) error {
-	files, buffer := branch.FS{Branch: checkout.Branch()}, make([]byte, 256<<10)
+// Redo makes the step's writes on a checkout on which the record holds. It takes what SaveWrites gave, which the
+// checkout's branch will close.
+func (r *Record) Redo(checkout *branch.Checkout, saved branch.Saved) error {
+	checkout.Adopt(saved)
+	var offset int64
 	for _, write := range r.observed.Writes {
-		if err := redo(files, write, saved, buffer); err != nil {
+		if err := redo(checkout, write, r.redated(checkout, write, saved, offset), offset); err != nil {
 			return err
 		}
+		checkout.RedoAge(write)
+		offset += write.Size
 	}
+	checkout.RedoTargets(r.observed.Targets)
 	checkout.LeaveTraits(r.observed.Traits)
-	return nil
+	return checkout.LeaveOut(r.leftOut)
 }
 
-func redo(files branch.FS, write branch.Write, saved io.Reader, buffer []byte) (err error) {
+func redo(checkout *branch.Checkout, write branch.Write, saved branch.Saved, offset int64) (err error) {
+	files := branch.FS{Branch: checkout.Branch()}
 	switch write.Mode & agent.ModeType {
 	case 0:
 		if err = files.Remove(write.Path); errors.Is(err, syscall.EISDIR) {
@@ -123,16 +196,13 @@ func redo(files branch.FS, write branch.Write, saved io.Reader, buffer []byte) (
 		_, err = files.Mkdir(write.Path)
 		return err
 	case agent.ModeLink:
-		if _, err = io.ReadFull(saved, buffer[:write.Size]); err == nil {
-			_, err = files.Symlink(write.Path, string(buffer[:write.Size]))
+		target := make([]byte, write.Size)
+		if _, err = io.ReadFull(io.NewSectionReader(saved, offset, write.Size), target); err == nil {
+			_, err = files.Symlink(write.Path, string(target))
 		}
 	default:
-		_, err = files.Create(write.Path, write.Mode)
-		for offset := int64(0); offset < write.Size && err == nil; offset += int64(len(buffer)) {
-			part := buffer[:min(write.Size-offset, int64(len(buffer)))]
-			if _, err = io.ReadFull(saved, part); err == nil {
-				err = files.WriteAt(write.Path, part, offset)
-			}
+		if _, err = files.Create(write.Path, write.Mode); err == nil && write.Size > 0 {
+			err = checkout.Fill(write.Path, saved, offset, write.Size)
 		}
 	}
 	files.NoteContentRead(write.Path) // the step may have read what was there

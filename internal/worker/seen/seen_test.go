@@ -142,7 +142,7 @@ func TestARecordStandsForItsStep(t *testing.T) {
 		if now := act(cold.Branch(), step, calls); now != told {
 			t.Fatalf("seed %d: the record holds, but the step was told\n%sand is now told\n%s", seed, told, now)
 		}
-		if err := record.Redo(warm, &saved); err != nil {
+		if err := record.Redo(warm, reopen(&saved)); err != nil {
 			t.Fatalf("seed %d: %v, after\n%s", seed, err, told)
 		}
 		if seed%2 == 0 {

@@ -28,6 +28,9 @@ func FamilyFoundedBy(run string) string {
 // SnapshotPrefix begins the id of every snapshot.
 const SnapshotPrefix = "snap-"
 
+// IsPrivateSnapshot reports whether a snapshot's id names no family. Only an automatic apply takes such a one, for its own restart.
+func IsPrivateSnapshot(id string) bool { return strings.HasPrefix(id, SnapshotPrefix+"-") }
+
 // FamilyOf returns the family that a snapshot's id names.
 func FamilyOf(snapshot string) string {
 	name, _, _ := strings.Cut(strings.TrimPrefix(snapshot, SnapshotPrefix), "-")

@@ -11,6 +11,8 @@ const (
 	// GitImports is followed by a commit id, a slash and the directory that the commit was imported into.
 	// Its value is JSON: the merge bases, the notes that it built on, and up to 256 of the commits that it brought.
 	GitImports = "git-import/"
+	// GitMirrored is followed by a directory. Its value is JSON: the last revision that a mirror imported there. No revert changes it.
+	GitMirrored = "git-mirror/"
 	// GitSubmodules is followed by a submodule's path. Its value is the submodule's commit.
 	GitSubmodules = "git-submodule/"
 	// GitRestored is followed by a number. These keys come with a backup, and are about the whole workspace.
@@ -30,6 +32,9 @@ func GitNotePath(key string) (path string, isNote bool) {
 	if rest, isImport := strings.CutPrefix(key, GitImports); isImport {
 		_, path, _ = strings.Cut(rest, "/")
 		return path, true
+	}
+	if dir, isMirrored := strings.CutPrefix(key, GitMirrored); isMirrored {
+		return dir, true
 	}
 	if strings.HasPrefix(key, GitRestored) {
 		return "", true

@@ -1,13 +1,14 @@
 package edit
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"unsafe"
 
+	"github.com/branchyard/branchyard/internal/base/slab"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -21,6 +22,28 @@ type History struct {
 	records []record
 	// writers lists, oldest first, the remembered splices that wrote each name.
 	writers map[string][]writer
+	slabs   slabs
+}
+
+// slabs holds what is remembered, since a hot file may have 200,000 edits. They are forgotten in the order that they came.
+type slabs struct {
+	edits   slab.Slab[pb.PastEdit]
+	splices slab.Slab[pb.PastSplice]
+	lists   slab.Slab[*pb.PastSplice]
+	names   slab.Slab[string]
+	bytes   slab.Slab[byte]
+	writers slab.Slab[writer]
+}
+
+func (s *slabs) keep(splice *pb.Splice) *pb.PastSplice {
+	past := s.splices.Next()
+	past.Offset, past.Removed, past.Inserted, past.Exclusive = int64(splice.Offset), int64(splice.Remove), int64(len(splice.Insert)), splice.Exclusive
+	past.Order, past.Fact, past.Writes = s.bytes.Copy(splice.Order), s.bytes.Copy(factDigest(splice)), s.names.Copy(splice.Writes)
+	for i, name := range past.Writes {
+		text := s.bytes.Take(len(name)) // never written again
+		past.Writes[i] = unsafe.String(unsafe.SliceData(text), copy(text, name))
+	}
+	return past
 }
 
 type record struct {
@@ -47,12 +70,10 @@ func (h *History) Add(version uint64, e *pb.Edit) {
 		h.floor = e.BaseVersion
 	}
 	h.version, h.size = version, Size(e)
-	past := &pb.PastEdit{Version: version, BaseSize: e.BaseSize, Splices: make([]*pb.PastSplice, len(e.Splices))}
+	past := h.slabs.edits.Next()
+	past.Version, past.BaseSize, past.Splices = version, e.BaseSize, h.slabs.lists.Take(len(e.Splices))
 	for i, s := range e.Splices {
-		past.Splices[i] = &pb.PastSplice{
-			Offset: int64(s.Offset), Removed: int64(s.Remove), Inserted: int64(len(s.Insert)),
-			Exclusive: s.Exclusive, Order: bytes.Clone(s.Order), Fact: factDigest(s), Writes: s.Writes,
-		}
+		past.Splices[i] = h.slabs.keep(s)
 	}
 	h.remember(past)
 }
@@ -63,7 +84,11 @@ func (h *History) remember(past *pb.PastEdit) {
 	}
 	for _, s := range past.Splices {
 		for _, name := range s.Writes {
-			h.writers[name] = append(h.writers[name], writer{past.Version, s})
+			writers := h.writers[name]
+			if writers == nil {
+				writers = h.slabs.writers.Take(1)[:0]
+			}
+			h.writers[name] = append(writers, writer{past.Version, s})
 		}
 	}
 	h.records = append(h.records, record{PastEdit: past})
@@ -99,7 +124,7 @@ func (h *History) ForgetBelow(version uint64) {
 	}
 	h.records, h.forgotten = h.records[count:], h.forgotten+count
 	if len(h.records) == 0 {
-		h.records, h.writers, h.forgotten = nil, nil, 0
+		h.records, h.writers, h.forgotten, h.slabs = nil, nil, 0, slabs{}
 	}
 }
 

@@ -20,6 +20,9 @@ func Checkout(now int64, version uint64) View {
 // IsCheckout reports whether Checkout made the view.
 func (v *View) IsCheckout() bool { return v.checkout }
 
+// CheckedOutSince returns a time before which such a view shows no file.
+func (v *View) CheckedOutSince() int64 { return v.beganNs - v.end() }
+
 // checkoutPosition is position, for a place at some distance from the checkout's.
 func checkoutPosition(distance int64) int64 {
 	share := float64(distance) / float64(max(distance, -distance)+checkoutPlaces)

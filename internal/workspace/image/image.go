@@ -62,6 +62,9 @@ func SandboxDigest(images []*api.Image, tenant *api.Tenant) []byte {
 	for _, word := range tenant.CheckSetup {
 		settings = fmt.Appendf(settings, " %q", word)
 	}
+	for _, key := range tenant.HiddenKeys {
+		settings = fmt.Appendf(settings, " key %q %q %q", key.Name, key.Value, key.Hosts)
+	}
 	digest := sha256.Sum256(settings)
 	return digest[:]
 }

@@ -33,6 +33,7 @@ const SnapshotBytes = 256 << 20
 const (
 	CommitPaths     = 100_000 // mutations in one commit or chunk
 	Attempts        = 6       // attempts of one run
+	CheckBatch      = 1024    // runs that share one check
 	DefaultReads    = 50_000  // keys that one attempt may read, unless its tenant says otherwise
 	DefaultLiveRuns = 50_000  // live runs of one tenant, unless it says otherwise
 )
@@ -69,6 +70,9 @@ const (
 	DefaultTimeout = 10 * time.Minute
 	MaxTimeout     = 24 * time.Hour
 )
+
+// RetainedAge bounds `retain --age`.
+const RetainedAge = 36525 * 24 * time.Hour
 
 // CheckDirs accepts the size of the paths of the directories that a commit adds and removes, which the log lists one by one.
 // An import has more room for each of the files in its chunks.

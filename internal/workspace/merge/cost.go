@@ -53,7 +53,7 @@ func CostOf(rule Rule, base []byte, others ...[]byte) Cost {
 // EntryCost returns that of Entry or SetEntry.
 func (d *Draft) EntryCost(key string) Cost {
 	if d.SetsInPlace(key) {
-		return Cost{Text: d.content.Len()}
+		return Cost{Text: d.about(key).content.Len()}
 	}
 	return costOfRope(Rule{Kind: Keys, Format: d.rule.Format}, d.content)
 }
@@ -61,7 +61,8 @@ func (d *Draft) EntryCost(key string) Cost {
 // EditCost returns that of Edit.
 func (d *Draft) EditCost() Cost {
 	if !d.rewritten || d.unfit || d.rule.Kind == None {
-		return Cost{Text: d.base.Len() + d.content.Len()}
+		base, content := d.Sizes()
+		return Cost{Text: base + content}
 	}
 	return costOfRope(d.rule, d.base).plus(costOfRope(d.rule, d.content))
 }

@@ -30,10 +30,12 @@ type Draft struct {
 	relied []string
 	// unfit says that a typed operation depended on something which no entry's name covers.
 	unfit bool
+	// partial is nil unless base and content are not at hand.
+	partial *partial
 }
 
 // Base returns the content that the draft started from.
-func (d *Draft) Base() rope.Rope { return d.base }
+func (d *Draft) Base() rope.Rope { return d.whole().base }
 
 // IsUnder reports whether the draft was made under a rule. Only Keys has a format.
 func (d *Draft) IsUnder(rule Rule) bool {
@@ -46,17 +48,17 @@ func NewDraft(rule Rule, base rope.Rope) *Draft {
 }
 
 // Content returns the file as the branch sees it.
-func (d *Draft) Content() rope.Rope { return d.content }
+func (d *Draft) Content() rope.Rope { return d.whole().content }
 
 // Append adds text at the end. In a changelog, that means under the last heading.
 func (d *Draft) Append(text []byte) {
-	d.content = d.content.Splice(d.content.Len(), 0, text)
+	d.content = d.Content().Splice(d.content.Len(), 0, text)
 	d.rewritten = d.rewritten || d.rule.Kind == Changelog
 	d.unfit = d.unfit || (d.rule.Kind != Append && d.rule.Kind != Changelog)
 }
 
 // Rewrite replaces the content, which nobody may change afterwards.
-func (d *Draft) Rewrite(content []byte) { d.content, d.rewritten = rope.New(content), true }
+func (d *Draft) Rewrite(content []byte) { d.whole().content, d.rewritten = rope.New(content), true }
 
 // byNumber reports whether a line's number means the same in the draft, in its base, and to the rule.
 func (d *Draft) byNumber() bool { return d.rule.Kind == Lines && !d.rewritten && !d.unfit }
@@ -64,7 +66,7 @@ func (d *Draft) byNumber() bool { return d.rule.Kind == Lines && !d.rewritten &&
 // Line returns a line, counted from 0, without its ending.
 // The answer depends on the entries named in reads, or on the whole file if reads is nil.
 func (d *Draft) Line(number int64) (text []byte, found bool, reads []string) {
-	_, text, found = lineAt(d.content, number)
+	_, text, found = lineAt(d.Content(), number)
 	if d.byNumber() {
 		reads = []string{lineName(number), lineNumbers}
 	}
@@ -74,7 +76,7 @@ func (d *Draft) Line(number int64) (text []byte, found bool, reads []string) {
 // SetLine replaces a line and keeps its ending. If the line is missing it reports false,
 // which is a read of the whole file.
 func (d *Draft) SetLine(number int64, text []byte) bool {
-	offset, old, found := lineAt(d.content, number)
+	offset, old, found := lineAt(d.Content(), number)
 	if !found {
 		return false
 	}
@@ -112,6 +114,7 @@ func trimEnding(line []byte) []byte {
 // Entry returns the value of a key. A file under any rule but Keys is taken as key=value lines.
 // The answer depends on the entries named in reads, or on the whole file if reads is nil, as it is with an error.
 func (d *Draft) Entry(key string) (value []byte, found bool, reads []string, err error) {
+	d = d.about(key)
 	f := format.Named(d.rule.Format)
 	if f.Name == KeyValue && d.findsAtOnce(key) {
 		_, line := searchKey(d.content, key)
@@ -144,11 +147,14 @@ func (d *Draft) named(names []string) []string {
 
 // SetsInPlace reports whether SetEntry would leave the rest of the content where it is. Otherwise it copies all of it.
 func (d *Draft) SetsInPlace(key string) bool {
-	return format.Named(d.rule.Format).Name == KeyValue && d.findsAtOnce(key)
+	return format.Named(d.rule.Format).Name == KeyValue && d.about(key).findsAtOnce(key)
 }
 
 // SetEntry inserts or replaces a key. An error changes nothing and is a read of the whole file.
 func (d *Draft) SetEntry(key string, value []byte) error {
+	if d.IsPartial() {
+		return d.setInExcerpt(key, value)
+	}
 	f := format.Named(d.rule.Format)
 	if d.SetsInPlace(key) {
 		if err := format.CheckPair(key, string(value)); err != nil {
@@ -185,7 +191,7 @@ func (d *Draft) SetEntry(key string, value []byte) error {
 // Edit returns all the changes as one edit, which may have no splices. If the error wraps ErrNotUnderstood,
 // as any does, the branch has read the whole file and replaces it with Content.
 func (d *Draft) Edit(baseVersion uint64) (*pb.Edit, error) {
-	size := d.base.Len()
+	size, _ := d.Sizes()
 	var splices []*pb.Splice
 	switch {
 	case d.unfit || d.rule.Kind == None:

@@ -336,9 +336,13 @@ type Age struct {
 	// If set, the content is older than its commit, and is ordered among the files of this version.
 	ContentVersion uint64 `protobuf:"varint,2,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
 	// It comes after all of those, and before the next version's.
-	Between       bool `protobuf:"varint,3,opt,name=between,proto3" json:"between,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Between bool `protobuf:"varint,3,opt,name=between,proto3" json:"between,omitempty"`
+	// The build tool then touched its directory, which is a target, and changed no more names there.
+	FillsTarget bool `protobuf:"varint,4,opt,name=fills_target,json=fillsTarget,proto3" json:"fills_target,omitempty"`
+	// Its directory had changed in another way since the build, in a history that a restore has left behind.
+	DirectoryChanged bool `protobuf:"varint,5,opt,name=directory_changed,json=directoryChanged,proto3" json:"directory_changed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Age) Reset() {
@@ -388,6 +392,20 @@ func (x *Age) GetContentVersion() uint64 {
 func (x *Age) GetBetween() bool {
 	if x != nil {
 		return x.Between
+	}
+	return false
+}
+
+func (x *Age) GetFillsTarget() bool {
+	if x != nil {
+		return x.FillsTarget
+	}
+	return false
+}
+
+func (x *Age) GetDirectoryChanged() bool {
+	if x != nil {
+		return x.DirectoryChanged
 	}
 	return false
 }
@@ -585,7 +603,9 @@ type End struct {
 	// A commit under the default tenant is known to be that tenant's. Release 0.4 left the operator's own unmarked.
 	DefaultsOwn bool `protobuf:"varint,20,opt,name=defaults_own,json=defaultsOwn,proto3" json:"defaults_own,omitempty"`
 	// The snapshot that has the kept changes of a run which the leader ended. A reader fills in kept_changes from it.
-	KeptIn        string `protobuf:"bytes,21,opt,name=kept_in,json=keptIn,proto3" json:"kept_in,omitempty"`
+	KeptIn string `protobuf:"bytes,21,opt,name=kept_in,json=keptIn,proto3" json:"kept_in,omitempty"`
+	// Never logged. A store sets it on a receipt that took the place of another of the same run, which must never happen.
+	Second        bool `protobuf:"varint,210,opt,name=second,proto3" json:"second,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +724,13 @@ func (x *End) GetKeptIn() string {
 	return ""
 }
 
+func (x *End) GetSecond() bool {
+	if x != nil {
+		return x.Second
+	}
+	return false
+}
+
 // Chunk is part of an import. It stays invisible until its run commits, and for good if it does not.
 // No commit between the chunk and its publication touches any of its paths.
 type Chunk struct {
@@ -813,11 +840,13 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x0eDELETE_CONTEXT\x10\x06\x12\x0f\n" +
 	"\vADD_COUNTER\x10\a\x12\b\n" +
 	"\x04SEND\x10\b\x12\v\n" +
-	"\aRECEIVE\x10\t\"^\n" +
+	"\aRECEIVE\x10\t\"\xae\x01\n" +
 	"\x03Age\x12\x14\n" +
 	"\x05built\x18\x01 \x01(\bR\x05built\x12'\n" +
 	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x18\n" +
-	"\abetween\x18\x03 \x01(\bR\abetween\"\xd4\x02\n" +
+	"\abetween\x18\x03 \x01(\bR\abetween\x12!\n" +
+	"\ffills_target\x18\x04 \x01(\bR\vfillsTarget\x12+\n" +
+	"\x11directory_changed\x18\x05 \x01(\bR\x10directoryChanged\"\xd4\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x14\n" +
@@ -834,7 +863,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xcb\x03\n" +
+	"\b_version\"\xe4\x03\n" +
 	"\x03End\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
@@ -849,7 +878,8 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\tcollected\x18\f \x01(\bR\tcollected\x12#\n" +
 	"\rmarks_reverts\x18\r \x01(\bR\fmarksReverts\x12!\n" +
 	"\fdefaults_own\x18\x14 \x01(\bR\vdefaultsOwn\x12\x17\n" +
-	"\akept_in\x18\x15 \x01(\tR\x06keptIn\"\x87\x01\n" +
+	"\akept_in\x18\x15 \x01(\tR\x06keptIn\x12\x17\n" +
+	"\x06second\x18\xd2\x01 \x01(\bR\x06second\"\x87\x01\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +

@@ -96,6 +96,8 @@ func (m *Age) CloneVT() *Age {
 	r.Built = m.Built
 	r.ContentVersion = m.ContentVersion
 	r.Between = m.Between
+	r.FillsTarget = m.FillsTarget
+	r.DirectoryChanged = m.DirectoryChanged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -198,6 +200,7 @@ func (m *End) CloneVT() *End {
 	r.MarksReverts = m.MarksReverts
 	r.DefaultsOwn = m.DefaultsOwn
 	r.KeptIn = m.KeptIn
+	r.Second = m.Second
 	if rhs := m.Receipt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Receipt }); ok {
 			r.Receipt = vtpb.CloneVT()
@@ -341,6 +344,12 @@ func (this *Age) EqualVT(that *Age) bool {
 		return false
 	}
 	if this.Between != that.Between {
+		return false
+	}
+	if this.FillsTarget != that.FillsTarget {
+		return false
+	}
+	if this.DirectoryChanged != that.DirectoryChanged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -510,6 +519,9 @@ func (this *End) EqualVT(that *End) bool {
 		return false
 	}
 	if this.KeptIn != that.KeptIn {
+		return false
+	}
+	if this.Second != that.Second {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -791,6 +803,26 @@ func (m *Age) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryChanged {
+		i--
+		if m.DirectoryChanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FillsTarget {
+		i--
+		if m.FillsTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Between {
 		i--
 		if m.Between {
@@ -1004,6 +1036,18 @@ func (m *End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Second {
+		i--
+		if m.Second {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.KeptIn) > 0 {
 		i -= len(m.KeptIn)
@@ -1284,6 +1328,12 @@ func (m *Age) SizeVT() (n int) {
 	if m.Between {
 		n += 2
 	}
+	if m.FillsTarget {
+		n += 2
+	}
+	if m.DirectoryChanged {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1405,6 +1455,9 @@ func (m *End) SizeVT() (n int) {
 	l = len(m.KeptIn)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Second {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2108,6 +2161,46 @@ func (m *Age) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Between = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FillsTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FillsTarget = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryChanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DirectoryChanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2912,6 +3005,26 @@ func (m *End) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeptIn = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Second", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Second = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3745,6 +3858,46 @@ func (m *Age) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Between = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FillsTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FillsTarget = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryChanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DirectoryChanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4558,6 +4711,26 @@ func (m *End) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeptIn = stringValue
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Second", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Second = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

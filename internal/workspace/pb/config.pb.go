@@ -37,6 +37,8 @@ type Config struct {
 	PolicyVersion uint64 `protobuf:"varint,6,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	// How many versions of history to keep. Zero keeps all.
 	KeepVersions uint64 `protobuf:"varint,7,opt,name=keep_versions,json=keepVersions,proto3" json:"keep_versions,omitempty"`
+	// If set, so is keep_versions, and the versions of this long are kept too.
+	KeepSeconds uint64 `protobuf:"varint,200,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
 	// How many live workers were left out of nodes. It is never stored.
 	OmittedWorkers uint32 `protobuf:"varint,8,opt,name=omitted_workers,json=omittedWorkers,proto3" json:"omitted_workers,omitempty"`
 	Trust          *Trust `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
@@ -123,6 +125,13 @@ func (x *Config) GetPolicyVersion() uint64 {
 func (x *Config) GetKeepVersions() uint64 {
 	if x != nil {
 		return x.KeepVersions
+	}
+	return 0
+}
+
+func (x *Config) GetKeepSeconds() uint64 {
+	if x != nil {
+		return x.KeepSeconds
 	}
 	return 0
 }
@@ -588,7 +597,7 @@ var File_branchyard_cluster_config_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x19branchyard/v1/image.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xd3\x03\n" +
+	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x19branchyard/v1/image.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xf7\x03\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.branchyard.cluster.NodeR\x05nodes\x121\n" +
@@ -596,7 +605,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\atenants\x18\x04 \x03(\v2\x15.branchyard.v1.TenantR\atenants\x12\x16\n" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12%\n" +
 	"\x0epolicy_version\x18\x06 \x01(\x04R\rpolicyVersion\x12#\n" +
-	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12'\n" +
+	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12\"\n" +
+	"\fkeep_seconds\x18\xc8\x01 \x01(\x04R\vkeepSeconds\x12'\n" +
 	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\x12/\n" +
 	"\x05trust\x18\x1e \x01(\v2\x19.branchyard.cluster.TrustR\x05trust\x123\n" +
 	"\tjoin_keys\x18\x1f \x03(\v2\x16.branchyard.v1.JoinKeyR\bjoinKeys\x12,\n" +

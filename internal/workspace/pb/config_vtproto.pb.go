@@ -31,6 +31,7 @@ func (m *Config) CloneVT() *Config {
 	r.Policy = m.Policy
 	r.PolicyVersion = m.PolicyVersion
 	r.KeepVersions = m.KeepVersions
+	r.KeepSeconds = m.KeepSeconds
 	r.OmittedWorkers = m.OmittedWorkers
 	r.Trust = m.Trust.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
@@ -347,6 +348,9 @@ func (this *Config) EqualVT(that *Config) bool {
 			}
 		}
 	}
+	if this.KeepSeconds != that.KeepSeconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -576,6 +580,13 @@ func (m *Config) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepSeconds))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Images) > 0 {
 		for iNdEx := len(m.Images) - 1; iNdEx >= 0; iNdEx-- {
@@ -1186,6 +1197,9 @@ func (m *Config) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeepSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1717,6 +1731,25 @@ func (m *Config) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepSeconds", wireType)
+			}
+			m.KeepSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3110,6 +3143,25 @@ func (m *Config) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepSeconds", wireType)
+			}
+			m.KeepSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

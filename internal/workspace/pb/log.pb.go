@@ -130,6 +130,7 @@ type Record struct {
 	//	*Record_Fenced
 	//	*Record_Orphaned
 	//	*Record_Restarted
+	//	*Record_Exported
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -280,6 +281,15 @@ func (x *Record) GetRestarted() *Restarted {
 	return nil
 }
 
+func (x *Record) GetExported() *NotedExport {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Exported); ok {
+			return x.Exported
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -332,6 +342,10 @@ type Record_Restarted struct {
 	Restarted *Restarted `protobuf:"bytes,51,opt,name=restarted,proto3,oneof"`
 }
 
+type Record_Exported struct {
+	Exported *NotedExport `protobuf:"bytes,60,opt,name=exported,proto3,oneof"`
+}
+
 func (*Record_End) isRecord_Kind() {}
 
 func (*Record_Chunk) isRecord_Kind() {}
@@ -355,6 +369,8 @@ func (*Record_Fenced) isRecord_Kind() {}
 func (*Record_Orphaned) isRecord_Kind() {}
 
 func (*Record_Restarted) isRecord_Kind() {}
+
+func (*Record_Exported) isRecord_Kind() {}
 
 // Accepted puts a run in the run table. Its first attempt forks at the head.
 type Accepted struct {
@@ -1051,7 +1067,10 @@ type Marks struct {
 	// The oldest version that a long read was using, for the next leader.
 	OldestPin *uint64 `protobuf:"varint,90,opt,name=oldest_pin,json=oldestPin,proto3,oneof" json:"oldest_pin,omitempty"`
 	// Those that have a version.
-	QueueHolds    []*QueueHold `protobuf:"bytes,91,rep,name=queue_holds,json=queueHolds,proto3" json:"queue_holds,omitempty"`
+	QueueHolds []*QueueHold   `protobuf:"bytes,91,rep,name=queue_holds,json=queueHolds,proto3" json:"queue_holds,omitempty"`
+	Archives   []*ArchiveMark `protobuf:"bytes,220,rep,name=archives,proto3" json:"archives,omitempty"`
+	// Set under `retain --age`.
+	Timeline      *Timeline `protobuf:"bytes,200,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1161,277 @@ func (x *Marks) GetQueueHolds() []*QueueHold {
 	return nil
 }
 
+func (x *Marks) GetArchives() []*ArchiveMark {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+func (x *Marks) GetTimeline() *Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+// A Timeline dates versions by a clock that was set when an age first was, and has since run only while a leader did.
+type Timeline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age that it now serves.
+	KeepSeconds uint64 `protobuf:"varint,1,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
+	// How far that clock is known to have got.
+	NowUnixNs int64 `protobuf:"varint,2,opt,name=now_unix_ns,json=nowUnixNs,proto3" json:"now_unix_ns,omitempty"`
+	// Oldest first. The first is the newest that is old enough, or else the timeline's beginning.
+	Marks         []*Timeline_Mark `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeline) Reset() {
+	*x = Timeline{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeline) ProtoMessage() {}
+
+func (x *Timeline) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
+func (*Timeline) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Timeline) GetKeepSeconds() uint64 {
+	if x != nil {
+		return x.KeepSeconds
+	}
+	return 0
+}
+
+func (x *Timeline) GetNowUnixNs() int64 {
+	if x != nil {
+		return x.NowUnixNs
+	}
+	return 0
+}
+
+func (x *Timeline) GetMarks() []*Timeline_Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// An ArchiveMark is how far an archive has come. It is logged only once the upgrade from release 0.5 is complete.
+type ArchiveMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The oldest version that it will read. If confirmed is set, it can restore that one.
+	Needs     uint64 `protobuf:"varint,2,opt,name=needs,proto3" json:"needs,omitempty"`
+	Confirmed bool   `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// When needs last changed, and when its archiver was last heard, to the hour.
+	AdvancedUnixNs int64 `protobuf:"varint,4,opt,name=advanced_unix_ns,json=advancedUnixNs,proto3" json:"advanced_unix_ns,omitempty"`
+	HeardUnixNs    int64 `protobuf:"varint,5,opt,name=heard_unix_ns,json=heardUnixNs,proto3" json:"heard_unix_ns,omitempty"`
+	// Its archiver has been silent for so long that the horizon does not wait.
+	Lapsed        bool `protobuf:"varint,6,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveMark) Reset() {
+	*x = ArchiveMark{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveMark) ProtoMessage() {}
+
+func (x *ArchiveMark) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveMark.ProtoReflect.Descriptor instead.
+func (*ArchiveMark) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ArchiveMark) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ArchiveMark) GetNeeds() uint64 {
+	if x != nil {
+		return x.Needs
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *ArchiveMark) GetAdvancedUnixNs() int64 {
+	if x != nil {
+		return x.AdvancedUnixNs
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetHeardUnixNs() int64 {
+	if x != nil {
+		return x.HeardUnixNs
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
+}
+
+// An EarlierSetting is what one change replaced. It has no secret or token.
+type EarlierSetting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest version at the time of the change.
+	Head       uint64      `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	Tenant     *api.Tenant `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	HadSecrets bool        `protobuf:"varint,3,opt,name=had_secrets,json=hadSecrets,proto3" json:"had_secrets,omitempty"`
+	// No tenant had this name.
+	NoTenant string `protobuf:"bytes,4,opt,name=no_tenant,json=noTenant,proto3" json:"no_tenant,omitempty"`
+	// It has no digest if none had its name.
+	Image        *api.Image `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
+	KeepVersions *uint64    `protobuf:"varint,6,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	KeepSeconds  uint64     `protobuf:"varint,7,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
+	// It stands for this change and all before it, which are no longer known.
+	Forgotten     bool `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierSetting) Reset() {
+	*x = EarlierSetting{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierSetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierSetting) ProtoMessage() {}
+
+func (x *EarlierSetting) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierSetting.ProtoReflect.Descriptor instead.
+func (*EarlierSetting) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EarlierSetting) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *EarlierSetting) GetTenant() *api.Tenant {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *EarlierSetting) GetHadSecrets() bool {
+	if x != nil {
+		return x.HadSecrets
+	}
+	return false
+}
+
+func (x *EarlierSetting) GetNoTenant() string {
+	if x != nil {
+		return x.NoTenant
+	}
+	return ""
+}
+
+func (x *EarlierSetting) GetImage() *api.Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *EarlierSetting) GetKeepVersions() uint64 {
+	if x != nil && x.KeepVersions != nil {
+		return *x.KeepVersions
+	}
+	return 0
+}
+
+func (x *EarlierSetting) GetKeepSeconds() uint64 {
+	if x != nil {
+		return x.KeepSeconds
+	}
+	return 0
+}
+
+func (x *EarlierSetting) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
+}
+
 // A KeptFork is the oldest fork of the runs that kept changes and ended up to a head.
 type KeptFork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1153,7 +1443,7 @@ type KeptFork struct {
 
 func (x *KeptFork) Reset() {
 	*x = KeptFork{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1455,7 @@ func (x *KeptFork) String() string {
 func (*KeptFork) ProtoMessage() {}
 
 func (x *KeptFork) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1468,7 @@ func (x *KeptFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFork.ProtoReflect.Descriptor instead.
 func (*KeptFork) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeptFork) GetHead() uint64 {
@@ -1201,10 +1491,12 @@ type Reconfigured struct {
 	SetNode    *Node                  `protobuf:"bytes,1,opt,name=set_node,json=setNode,proto3" json:"set_node,omitempty"`
 	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	// The whole shard map, if it changes.
-	Shards       []*Shard         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	SetTenant    *api.Tenant      `protobuf:"bytes,4,opt,name=set_tenant,json=setTenant,proto3" json:"set_tenant,omitempty"`
-	KeepVersions *uint64          `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
-	Trust        *api.TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
+	Shards       []*Shard    `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	SetTenant    *api.Tenant `protobuf:"bytes,4,opt,name=set_tenant,json=setTenant,proto3" json:"set_tenant,omitempty"`
+	KeepVersions *uint64     `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	// It goes with keep_versions.
+	KeepSeconds uint64           `protobuf:"varint,200,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
+	Trust       *api.TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
 	// As remove_node, but the node may register again.
 	ForgetNode string `protobuf:"bytes,31,opt,name=forget_node,json=forgetNode,proto3" json:"forget_node,omitempty"`
 	// One with no digest takes the name away.
@@ -1219,7 +1511,7 @@ type Reconfigured struct {
 
 func (x *Reconfigured) Reset() {
 	*x = Reconfigured{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1523,7 @@ func (x *Reconfigured) String() string {
 func (*Reconfigured) ProtoMessage() {}
 
 func (x *Reconfigured) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1536,7 @@ func (x *Reconfigured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfigured.ProtoReflect.Descriptor instead.
 func (*Reconfigured) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reconfigured) GetSetNode() *Node {
@@ -1278,6 +1570,13 @@ func (x *Reconfigured) GetSetTenant() *api.Tenant {
 func (x *Reconfigured) GetKeepVersions() uint64 {
 	if x != nil && x.KeepVersions != nil {
 		return *x.KeepVersions
+	}
+	return 0
+}
+
+func (x *Reconfigured) GetKeepSeconds() uint64 {
+	if x != nil {
+		return x.KeepSeconds
 	}
 	return 0
 }
@@ -1331,7 +1630,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1642,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1655,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fenced) GetSubject() uint64 {
@@ -1380,6 +1679,76 @@ func (x *Fenced) GetIndex() uint64 {
 	return 0
 }
 
+// NotedExport says that a directory was exported to a folder. It is logged only once the upgrade from release 0.5 is complete.
+type NotedExport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Its Tree key.
+	Dir           uint64 `protobuf:"fixed64,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	UnixNs        int64  `protobuf:"varint,4,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotedExport) Reset() {
+	*x = NotedExport{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotedExport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotedExport) ProtoMessage() {}
+
+func (x *NotedExport) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotedExport.ProtoReflect.Descriptor instead.
+func (*NotedExport) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NotedExport) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *NotedExport) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *NotedExport) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NotedExport) GetUnixNs() int64 {
+	if x != nil {
+		return x.UnixNs
+	}
+	return 0
+}
+
 // LedgerSnapshot is the first part of a snapshot of the sequencer's state. Its large tables follow it.
 type LedgerSnapshot struct {
 	state      protoimpl.MessageState         `protogen:"open.v1"`
@@ -1392,17 +1761,22 @@ type LedgerSnapshot struct {
 	Config     *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
 	Totals     []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
 	// The names of removed nodes. Release 0.3 has them only here, and not in the configuration.
-	Removed []string  `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
-	Fenced  []*Fenced `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
+	Removed []string       `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
+	Fenced  []*Fenced      `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
+	Exports []*NotedExport `protobuf:"bytes,60,rep,name=exports,proto3" json:"exports,omitempty"`
 	// That of the last batch.
-	Stamp         uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stamp uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Only in an archive: the tenants whose secrets were left out.
+	HadSecrets []string `protobuf:"bytes,220,rep,name=had_secrets,json=hadSecrets,proto3" json:"had_secrets,omitempty"`
+	// Oldest first. An archive's segment has those that were replaced after its start.
+	EarlierSettings []*EarlierSetting `protobuf:"bytes,221,rep,name=earlier_settings,json=earlierSettings,proto3" json:"earlier_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1788,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1801,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerSnapshot) GetIndex() uint64 {
@@ -1500,11 +1874,32 @@ func (x *LedgerSnapshot) GetFenced() []*Fenced {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetExports() []*NotedExport {
+	if x != nil {
+		return x.Exports
+	}
+	return nil
+}
+
 func (x *LedgerSnapshot) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *LedgerSnapshot) GetHadSecrets() []string {
+	if x != nil {
+		return x.HadSecrets
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetEarlierSettings() []*EarlierSetting {
+	if x != nil {
+		return x.EarlierSettings
+	}
+	return nil
 }
 
 // RunSnapshot is one live run in a snapshot.
@@ -1525,7 +1920,7 @@ type RunSnapshot struct {
 
 func (x *RunSnapshot) Reset() {
 	*x = RunSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1932,7 @@ func (x *RunSnapshot) String() string {
 func (*RunSnapshot) ProtoMessage() {}
 
 func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1945,7 @@ func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSnapshot.ProtoReflect.Descriptor instead.
 func (*RunSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunSnapshot) GetAccepted() *Accepted {
@@ -1637,7 +2032,7 @@ type ChunkSummary struct {
 
 func (x *ChunkSummary) Reset() {
 	*x = ChunkSummary{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +2044,7 @@ func (x *ChunkSummary) String() string {
 func (*ChunkSummary) ProtoMessage() {}
 
 func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +2057,7 @@ func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
 func (*ChunkSummary) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChunkSummary) GetHead() uint64 {
@@ -1728,6 +2123,58 @@ func (x *ChunkSummary) GetHash() []byte {
 	return nil
 }
 
+type Timeline_Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	UnixNs        int64                  `protobuf:"varint,2,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeline_Mark) Reset() {
+	*x = Timeline_Mark{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeline_Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeline_Mark) ProtoMessage() {}
+
+func (x *Timeline_Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeline_Mark.ProtoReflect.Descriptor instead.
+func (*Timeline_Mark) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Timeline_Mark) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *Timeline_Mark) GetUnixNs() int64 {
+	if x != nil {
+		return x.UnixNs
+	}
+	return 0
+}
+
 type LedgerSnapshot_TenantTotals struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Tenant        string                   `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1741,7 +2188,7 @@ type LedgerSnapshot_TenantTotals struct {
 
 func (x *LedgerSnapshot_TenantTotals) Reset() {
 	*x = LedgerSnapshot_TenantTotals{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +2200,7 @@ func (x *LedgerSnapshot_TenantTotals) String() string {
 func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
 
 func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +2213,7 @@ func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_TenantTotals.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_TenantTotals) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13, 0}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *LedgerSnapshot_TenantTotals) GetTenant() string {
@@ -1815,7 +2262,7 @@ type LedgerSnapshot_Charge struct {
 
 func (x *LedgerSnapshot_Charge) Reset() {
 	*x = LedgerSnapshot_Charge{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2274,7 @@ func (x *LedgerSnapshot_Charge) String() string {
 func (*LedgerSnapshot_Charge) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2287,7 @@ func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Charge.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Charge) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13, 1}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *LedgerSnapshot_Charge) GetHead() uint64 {
@@ -1868,7 +2315,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x12oldest_live_serial\x18\x03 \x01(\x04R\x10oldestLiveSerial\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x14\n" +
 	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\x12%\n" +
-	"\x0eprevious_stamp\x18\x06 \x01(\x06R\rpreviousStamp\"\xb0\x05\n" +
+	"\x0eprevious_stamp\x18\x06 \x01(\x06R\rpreviousStamp\"\xef\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.branchyard.cluster.EndH\x00R\x03end\x121\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x19.branchyard.cluster.ChunkH\x00R\x05chunk\x12:\n" +
@@ -1881,7 +2328,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\freconfigured\x18\t \x01(\v2 .branchyard.cluster.ReconfiguredH\x00R\freconfigured\x124\n" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
-	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
+	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestarted\x12=\n" +
+	"\bexported\x18< \x01(\v2\x1f.branchyard.cluster.NotedExportH\x00R\bexportedB\x06\n" +
 	"\x04kind\"\xb5\x06\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
@@ -1948,7 +2396,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xed\x02\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xe6\x03\n" +
 	"\x05Marks\x12+\n" +
 	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
 	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
@@ -1961,11 +2409,38 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
 	"oldest_pin\x18Z \x01(\x04H\x00R\toldestPin\x88\x01\x01\x12>\n" +
 	"\vqueue_holds\x18[ \x03(\v2\x1d.branchyard.cluster.QueueHoldR\n" +
-	"queueHoldsB\r\n" +
-	"\v_oldest_pin\"2\n" +
+	"queueHolds\x12<\n" +
+	"\barchives\x18\xdc\x01 \x03(\v2\x1f.branchyard.cluster.ArchiveMarkR\barchives\x129\n" +
+	"\btimeline\x18\xc8\x01 \x01(\v2\x1c.branchyard.cluster.TimelineR\btimelineB\r\n" +
+	"\v_oldest_pin\"\xbb\x01\n" +
+	"\bTimeline\x12!\n" +
+	"\fkeep_seconds\x18\x01 \x01(\x04R\vkeepSeconds\x12\x1e\n" +
+	"\vnow_unix_ns\x18\x02 \x01(\x03R\tnowUnixNs\x127\n" +
+	"\x05marks\x18\x03 \x03(\v2!.branchyard.cluster.Timeline.MarkR\x05marks\x1a3\n" +
+	"\x04Mark\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x17\n" +
+	"\aunix_ns\x18\x02 \x01(\x03R\x06unixNs\"\xb9\x01\n" +
+	"\vArchiveMark\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
+	"\x05needs\x18\x02 \x01(\x04R\x05needs\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12(\n" +
+	"\x10advanced_unix_ns\x18\x04 \x01(\x03R\x0eadvancedUnixNs\x12\"\n" +
+	"\rheard_unix_ns\x18\x05 \x01(\x03R\vheardUnixNs\x12\x16\n" +
+	"\x06lapsed\x18\x06 \x01(\bR\x06lapsed\"\xba\x02\n" +
+	"\x0eEarlierSetting\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12-\n" +
+	"\x06tenant\x18\x02 \x01(\v2\x15.branchyard.v1.TenantR\x06tenant\x12\x1f\n" +
+	"\vhad_secrets\x18\x03 \x01(\bR\n" +
+	"hadSecrets\x12\x1b\n" +
+	"\tno_tenant\x18\x04 \x01(\tR\bnoTenant\x12*\n" +
+	"\x05image\x18\x05 \x01(\v2\x14.branchyard.v1.ImageR\x05image\x12(\n" +
+	"\rkeep_versions\x18\x06 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12!\n" +
+	"\fkeep_seconds\x18\a \x01(\x04R\vkeepSeconds\x12\x1c\n" +
+	"\tforgotten\x18\b \x01(\bR\tforgottenB\x10\n" +
+	"\x0e_keep_versions\"2\n" +
 	"\bKeptFork\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xd8\x04\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xfc\x04\n" +
 	"\fReconfigured\x123\n" +
 	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
@@ -1973,7 +2448,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x19.branchyard.cluster.ShardR\x06shards\x124\n" +
 	"\n" +
 	"set_tenant\x18\x04 \x01(\v2\x15.branchyard.v1.TenantR\tsetTenant\x12(\n" +
-	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
+	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12\"\n" +
+	"\fkeep_seconds\x18\xc8\x01 \x01(\x04R\vkeepSeconds\x120\n" +
 	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x12\x1f\n" +
 	"\vforget_node\x18\x1f \x01(\tR\n" +
 	"forgetNode\x121\n" +
@@ -1987,7 +2463,12 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06Fenced\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x8c\x05\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"j\n" +
+	"\vNotedExport\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
+	"\x03dir\x18\x02 \x01(\x06R\x03dir\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
+	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\"\xb9\x06\n" +
 	"\x0eLedgerSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -2001,8 +2482,12 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12\x18\n" +
 	"\aremoved\x18\n" +
 	" \x03(\tR\aremoved\x122\n" +
-	"\x06fenced\x18\x1e \x03(\v2\x1a.branchyard.cluster.FencedR\x06fenced\x12\x14\n" +
-	"\x05stamp\x18\v \x01(\x06R\x05stamp\x1a\xaf\x01\n" +
+	"\x06fenced\x18\x1e \x03(\v2\x1a.branchyard.cluster.FencedR\x06fenced\x129\n" +
+	"\aexports\x18< \x03(\v2\x1f.branchyard.cluster.NotedExportR\aexports\x12\x14\n" +
+	"\x05stamp\x18\v \x01(\x06R\x05stamp\x12 \n" +
+	"\vhad_secrets\x18\xdc\x01 \x03(\tR\n" +
+	"hadSecrets\x12N\n" +
+	"\x10earlier_settings\x18\xdd\x01 \x03(\v2\".branchyard.cluster.EarlierSettingR\x0fearlierSettings\x1a\xaf\x01\n" +
 	"\fTenantTotals\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
@@ -2047,7 +2532,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -2059,67 +2544,80 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Held)(nil),                        // 7: branchyard.cluster.Held
 	(*Breached)(nil),                    // 8: branchyard.cluster.Breached
 	(*Marks)(nil),                       // 9: branchyard.cluster.Marks
-	(*KeptFork)(nil),                    // 10: branchyard.cluster.KeptFork
-	(*Reconfigured)(nil),                // 11: branchyard.cluster.Reconfigured
-	(*Fenced)(nil),                      // 12: branchyard.cluster.Fenced
-	(*LedgerSnapshot)(nil),              // 13: branchyard.cluster.LedgerSnapshot
-	(*RunSnapshot)(nil),                 // 14: branchyard.cluster.RunSnapshot
-	(*ChunkSummary)(nil),                // 15: branchyard.cluster.ChunkSummary
-	nil,                                 // 16: branchyard.cluster.Reconfigured.CommittedBytesEntry
-	(*LedgerSnapshot_TenantTotals)(nil), // 17: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Charge)(nil),       // 18: branchyard.cluster.LedgerSnapshot.Charge
-	(*End)(nil),                         // 19: branchyard.cluster.End
-	(*Chunk)(nil),                       // 20: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 21: branchyard.v1.Conflict
-	(*QueueHold)(nil),                   // 22: branchyard.cluster.QueueHold
-	(*Node)(nil),                        // 23: branchyard.cluster.Node
-	(*Shard)(nil),                       // 24: branchyard.cluster.Shard
-	(*api.Tenant)(nil),                  // 25: branchyard.v1.Tenant
-	(*api.TrustChange)(nil),             // 26: branchyard.v1.TrustChange
-	(*api.Image)(nil),                   // 27: branchyard.v1.Image
-	(*Config)(nil),                      // 28: branchyard.cluster.Config
+	(*Timeline)(nil),                    // 10: branchyard.cluster.Timeline
+	(*ArchiveMark)(nil),                 // 11: branchyard.cluster.ArchiveMark
+	(*EarlierSetting)(nil),              // 12: branchyard.cluster.EarlierSetting
+	(*KeptFork)(nil),                    // 13: branchyard.cluster.KeptFork
+	(*Reconfigured)(nil),                // 14: branchyard.cluster.Reconfigured
+	(*Fenced)(nil),                      // 15: branchyard.cluster.Fenced
+	(*NotedExport)(nil),                 // 16: branchyard.cluster.NotedExport
+	(*LedgerSnapshot)(nil),              // 17: branchyard.cluster.LedgerSnapshot
+	(*RunSnapshot)(nil),                 // 18: branchyard.cluster.RunSnapshot
+	(*ChunkSummary)(nil),                // 19: branchyard.cluster.ChunkSummary
+	(*Timeline_Mark)(nil),               // 20: branchyard.cluster.Timeline.Mark
+	nil,                                 // 21: branchyard.cluster.Reconfigured.CommittedBytesEntry
+	(*LedgerSnapshot_TenantTotals)(nil), // 22: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Charge)(nil),       // 23: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 24: branchyard.cluster.End
+	(*Chunk)(nil),                       // 25: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 26: branchyard.v1.Conflict
+	(*QueueHold)(nil),                   // 27: branchyard.cluster.QueueHold
+	(*api.Tenant)(nil),                  // 28: branchyard.v1.Tenant
+	(*api.Image)(nil),                   // 29: branchyard.v1.Image
+	(*Node)(nil),                        // 30: branchyard.cluster.Node
+	(*Shard)(nil),                       // 31: branchyard.cluster.Shard
+	(*api.TrustChange)(nil),             // 32: branchyard.v1.TrustChange
+	(*Config)(nil),                      // 33: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	19, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	20, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	24, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	25, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	5,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	6,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
 	7,  // 6: branchyard.cluster.Record.held:type_name -> branchyard.cluster.Held
 	8,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
 	9,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
-	11, // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
-	12, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
+	14, // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
+	15, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
 	3,  // 11: branchyard.cluster.Record.orphaned:type_name -> branchyard.cluster.Orphaned
 	4,  // 12: branchyard.cluster.Record.restarted:type_name -> branchyard.cluster.Restarted
-	2,  // 13: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
-	21, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	2,  // 15: branchyard.cluster.Held.amended:type_name -> branchyard.cluster.Accepted
-	10, // 16: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
-	22, // 17: branchyard.cluster.Marks.queue_holds:type_name -> branchyard.cluster.QueueHold
-	23, // 18: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	24, // 19: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	25, // 20: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	26, // 21: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
-	27, // 22: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
-	16, // 23: branchyard.cluster.Reconfigured.committed_bytes:type_name -> branchyard.cluster.Reconfigured.CommittedBytesEntry
-	9,  // 24: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	28, // 25: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	17, // 26: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	12, // 27: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	2,  // 28: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 29: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	21, // 30: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 31: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 32: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	15, // 33: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	18, // 34: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	16, // 13: branchyard.cluster.Record.exported:type_name -> branchyard.cluster.NotedExport
+	2,  // 14: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
+	26, // 15: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	2,  // 16: branchyard.cluster.Held.amended:type_name -> branchyard.cluster.Accepted
+	13, // 17: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
+	27, // 18: branchyard.cluster.Marks.queue_holds:type_name -> branchyard.cluster.QueueHold
+	11, // 19: branchyard.cluster.Marks.archives:type_name -> branchyard.cluster.ArchiveMark
+	10, // 20: branchyard.cluster.Marks.timeline:type_name -> branchyard.cluster.Timeline
+	20, // 21: branchyard.cluster.Timeline.marks:type_name -> branchyard.cluster.Timeline.Mark
+	28, // 22: branchyard.cluster.EarlierSetting.tenant:type_name -> branchyard.v1.Tenant
+	29, // 23: branchyard.cluster.EarlierSetting.image:type_name -> branchyard.v1.Image
+	30, // 24: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	31, // 25: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	28, // 26: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	32, // 27: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
+	29, // 28: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
+	21, // 29: branchyard.cluster.Reconfigured.committed_bytes:type_name -> branchyard.cluster.Reconfigured.CommittedBytesEntry
+	9,  // 30: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	33, // 31: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	22, // 32: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	15, // 33: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	16, // 34: branchyard.cluster.LedgerSnapshot.exports:type_name -> branchyard.cluster.NotedExport
+	12, // 35: branchyard.cluster.LedgerSnapshot.earlier_settings:type_name -> branchyard.cluster.EarlierSetting
+	2,  // 36: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 37: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	26, // 38: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 39: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 40: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	19, // 41: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	23, // 42: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -2142,17 +2640,19 @@ func file_branchyard_cluster_log_proto_init() {
 		(*Record_Fenced)(nil),
 		(*Record_Orphaned)(nil),
 		(*Record_Restarted)(nil),
+		(*Record_Exported)(nil),
 	}
 	file_branchyard_cluster_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_branchyard_cluster_log_proto_msgTypes[9].OneofWrappers = []any{}
-	file_branchyard_cluster_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_branchyard_cluster_log_proto_msgTypes[12].OneofWrappers = []any{}
+	file_branchyard_cluster_log_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	api "github.com/branchyard/branchyard/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -439,8 +440,12 @@ type SavedStanding struct {
 	InheritedSerial uint64 `protobuf:"varint,9,opt,name=inherited_serial,json=inheritedSerial,proto3" json:"inherited_serial,omitempty"`
 	FirstLooks      uint64 `protobuf:"varint,10,opt,name=first_looks,json=firstLooks,proto3" json:"first_looks,omitempty"`
 	OriginPolicy    uint64 `protobuf:"varint,11,opt,name=origin_policy,json=originPolicy,proto3" json:"origin_policy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The run's account of its checks, and a digest of the work whose failure was last handed back.
+	Checks         *api.CheckUse `protobuf:"bytes,20,opt,name=checks,proto3" json:"checks,omitempty"`
+	FailedWork     uint64        `protobuf:"fixed64,21,opt,name=failed_work,json=failedWork,proto3" json:"failed_work,omitempty"`
+	WaitedBeforeNs int64         `protobuf:"varint,22,opt,name=waited_before_ns,json=waitedBeforeNs,proto3" json:"waited_before_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SavedStanding) Reset() {
@@ -546,6 +551,27 @@ func (x *SavedStanding) GetFirstLooks() uint64 {
 func (x *SavedStanding) GetOriginPolicy() uint64 {
 	if x != nil {
 		return x.OriginPolicy
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetChecks() *api.CheckUse {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+func (x *SavedStanding) GetFailedWork() uint64 {
+	if x != nil {
+		return x.FailedWork
+	}
+	return 0
+}
+
+func (x *SavedStanding) GetWaitedBeforeNs() int64 {
+	if x != nil {
+		return x.WaitedBeforeNs
 	}
 	return 0
 }
@@ -738,7 +764,7 @@ var File_branchyard_cluster_move_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1dbranchyard/cluster/move.proto\x12\x12branchyard.cluster\x1a\x1ebranchyard/cluster/saved.proto\x1a\x1fbranchyard/cluster/worker.proto\"\xd3\x01\n" +
+	"\x1dbranchyard/cluster/move.proto\x12\x12branchyard.cluster\x1a\x1ebranchyard/cluster/saved.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\"\xd3\x01\n" +
 	"\tFetchMove\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05offer\x18\x02 \x01(\x06R\x05offer\x126\n" +
@@ -772,7 +798,7 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\aignored\x18\x03 \x01(\rR\aignored\x12#\n" +
 	"\rignored_paths\x18\x04 \x03(\fR\fignoredPaths\x12\x18\n" +
 	"\adropped\x18\x05 \x03(\tR\adropped\x12\x14\n" +
-	"\x05empty\x18\x06 \x01(\bR\x05empty\"\xfc\x02\n" +
+	"\x05empty\x18\x06 \x01(\bR\x05empty\"\xf8\x03\n" +
 	"\rSavedStanding\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\rR\x05began\x12%\n" +
 	"\x0eorigin_attempt\x18\x02 \x01(\rR\roriginAttempt\x12\x1f\n" +
@@ -788,7 +814,11 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\vfirst_looks\x18\n" +
 	" \x01(\x04R\n" +
 	"firstLooks\x12#\n" +
-	"\rorigin_policy\x18\v \x01(\x04R\foriginPolicy\"\x86\x01\n" +
+	"\rorigin_policy\x18\v \x01(\x04R\foriginPolicy\x12/\n" +
+	"\x06checks\x18\x14 \x01(\v2\x17.branchyard.v1.CheckUseR\x06checks\x12\x1f\n" +
+	"\vfailed_work\x18\x15 \x01(\x06R\n" +
+	"failedWork\x12(\n" +
+	"\x10waited_before_ns\x18\x16 \x01(\x03R\x0ewaitedBeforeNs\"\x86\x01\n" +
 	"\x0eSavedFootprint\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x12\n" +
 	"\x04uses\x18\x02 \x03(\rR\x04uses\x12\x14\n" +
@@ -833,6 +863,7 @@ var file_branchyard_cluster_move_proto_goTypes = []any{
 	(*Execute)(nil),            // 10: branchyard.cluster.Execute
 	(*SavedRun)(nil),           // 11: branchyard.cluster.SavedRun
 	(*SavedStale)(nil),         // 12: branchyard.cluster.SavedStale
+	(*api.CheckUse)(nil),       // 13: branchyard.v1.CheckUse
 }
 var file_branchyard_cluster_move_proto_depIdxs = []int32{
 	0,  // 0: branchyard.cluster.FetchMove.part:type_name -> branchyard.cluster.FetchMove.Part
@@ -843,13 +874,14 @@ var file_branchyard_cluster_move_proto_depIdxs = []int32{
 	7,  // 5: branchyard.cluster.MovingRun.traits:type_name -> branchyard.cluster.MountTraits
 	4,  // 6: branchyard.cluster.MovingRun.work:type_name -> branchyard.cluster.SavedWork
 	5,  // 7: branchyard.cluster.MovingRun.standing:type_name -> branchyard.cluster.SavedStanding
-	9,  // 8: branchyard.cluster.MountTraits.linked:type_name -> branchyard.cluster.MountTraits.Linked
-	8,  // 9: branchyard.cluster.MountTraits.toggled:type_name -> branchyard.cluster.MountTraits.ToggledEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 8: branchyard.cluster.SavedStanding.checks:type_name -> branchyard.v1.CheckUse
+	9,  // 9: branchyard.cluster.MountTraits.linked:type_name -> branchyard.cluster.MountTraits.Linked
+	8,  // 10: branchyard.cluster.MountTraits.toggled:type_name -> branchyard.cluster.MountTraits.ToggledEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_move_proto_init() }

@@ -7,6 +7,7 @@ package pb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	api "github.com/branchyard/branchyard/api"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -155,6 +156,15 @@ func (m *SavedStanding) CloneVT() *SavedStanding {
 	r.InheritedSerial = m.InheritedSerial
 	r.FirstLooks = m.FirstLooks
 	r.OriginPolicy = m.OriginPolicy
+	r.FailedWork = m.FailedWork
+	r.WaitedBeforeNs = m.WaitedBeforeNs
+	if rhs := m.Checks; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.CheckUse }); ok {
+			r.Checks = vtpb.CloneVT()
+		} else {
+			r.Checks = proto.Clone(rhs).(*api.CheckUse)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -456,6 +466,19 @@ func (this *SavedStanding) EqualVT(that *SavedStanding) bool {
 		return false
 	}
 	if this.OriginPolicy != that.OriginPolicy {
+		return false
+	}
+	if equal, ok := interface{}(this.Checks).(interface{ EqualVT(*api.CheckUse) bool }); ok {
+		if !equal.EqualVT(that.Checks) {
+			return false
+		}
+	} else if !proto.Equal(this.Checks, that.Checks) {
+		return false
+	}
+	if this.FailedWork != that.FailedWork {
+		return false
+	}
+	if this.WaitedBeforeNs != that.WaitedBeforeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -947,6 +970,45 @@ func (m *SavedStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedBeforeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedBeforeNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.FailedWork != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FailedWork))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.Checks != nil {
+		if vtmsg, ok := interface{}(m.Checks).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Checks)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.OriginPolicy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginPolicy))
 		i--
@@ -1395,6 +1457,22 @@ func (m *SavedStanding) SizeVT() (n int) {
 	}
 	if m.OriginPolicy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginPolicy))
+	}
+	if m.Checks != nil {
+		if size, ok := interface{}(m.Checks).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Checks)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FailedWork != 0 {
+		n += 10
+	}
+	if m.WaitedBeforeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitedBeforeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2612,6 +2690,79 @@ func (m *SavedStanding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OriginPolicy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Checks == nil {
+				m.Checks = &api.CheckUse{}
+			}
+			if unmarshal, ok := interface{}(m.Checks).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Checks); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedWork", wireType)
+			}
+			m.FailedWork = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedWork = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedBeforeNs", wireType)
+			}
+			m.WaitedBeforeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedBeforeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4335,6 +4486,79 @@ func (m *SavedStanding) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OriginPolicy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Checks == nil {
+				m.Checks = &api.CheckUse{}
+			}
+			if unmarshal, ok := interface{}(m.Checks).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Checks); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedWork", wireType)
+			}
+			m.FailedWork = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedWork = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedBeforeNs", wireType)
+			}
+			m.WaitedBeforeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedBeforeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -398,7 +398,9 @@ type SavedBranch struct {
 	OwnTimesNs int64           `protobuf:"varint,40,opt,name=own_times_ns,json=ownTimesNs,proto3" json:"own_times_ns,omitempty"`
 	Arrivals   []*SavedArrival `protobuf:"bytes,41,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// Merged changes to what it read, which the next refresh reports.
-	Unreported    []*SavedStale `protobuf:"bytes,60,rep,name=unreported,proto3" json:"unreported,omitempty"`
+	Unreported []*SavedStale `protobuf:"bytes,60,rep,name=unreported,proto3" json:"unreported,omitempty"`
+	// Each clone whose files it has comes with its .git. Release 0.5 left those out.
+	KeepsClones   bool `protobuf:"varint,61,opt,name=keeps_clones,json=keepsClones,proto3" json:"keeps_clones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *SavedBranch) GetUnreported() []*SavedStale {
 	return nil
 }
 
+func (x *SavedBranch) GetKeepsClones() bool {
+	if x != nil {
+		return x.KeepsClones
+	}
+	return false
+}
+
 // The commits that a refresh or repair brought in, and the times that were set aside for their files.
 type SavedArrival struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +732,9 @@ type SavedEntry struct {
 	// It is tracked only until a program hears of a newer .gitignore.
 	TrackedUntilTold bool `protobuf:"varint,70,opt,name=tracked_until_told,json=trackedUntilTold,proto3" json:"tracked_until_told,omitempty"`
 	// The time of a directory that the branch has touched, or whose names have changed.
-	DirNs         int64 `protobuf:"varint,80,opt,name=dir_ns,json=dirNs,proto3" json:"dir_ns,omitempty"`
+	DirNs int64 `protobuf:"varint,80,opt,name=dir_ns,json=dirNs,proto3" json:"dir_ns,omitempty"`
+	// What gave it that time: see folderCause in package branch.
+	DirCause      uint32 `protobuf:"varint,81,opt,name=dir_cause,json=dirCause,proto3" json:"dir_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +954,13 @@ func (x *SavedEntry) GetTrackedUntilTold() bool {
 func (x *SavedEntry) GetDirNs() int64 {
 	if x != nil {
 		return x.DirNs
+	}
+	return 0
+}
+
+func (x *SavedEntry) GetDirCause() uint32 {
+	if x != nil {
+		return x.DirCause
 	}
 	return 0
 }
@@ -1905,7 +1923,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12#\n" +
 	"\rimported_tree\x18\x04 \x01(\fR\fimportedTree\x12\x12\n" +
 	"\x04dirs\x18\x05 \x03(\tR\x04dirs\x12\x12\n" +
-	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xc1\b\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"\xe4\b\n" +
 	"\vSavedBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.branchyard.cluster.SavedEntryR\aentries\x12\x1f\n" +
@@ -1940,7 +1958,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\barrivals\x18) \x03(\v2 .branchyard.cluster.SavedArrivalR\barrivals\x12>\n" +
 	"\n" +
 	"unreported\x18< \x03(\v2\x1e.branchyard.cluster.SavedStaleR\n" +
-	"unreported\x1a<\n" +
+	"unreported\x12!\n" +
+	"\fkeeps_clones\x18= \x01(\bR\vkeepsClones\x1a<\n" +
 	"\x0eDroppedByEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\t\n" +
@@ -1950,7 +1969,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
 	"\bfirst_ns\x18\x03 \x01(\x03R\afirstNs\x12\x17\n" +
 	"\alast_ns\x18\x04 \x01(\x03R\x06lastNs\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xaf\x06\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xcc\x06\n" +
 	"\n" +
 	"SavedEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
@@ -1983,7 +2002,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x05taken\x181 \x01(\bR\x05taken\x12\x18\n" +
 	"\aindexed\x18+ \x01(\bR\aindexed\x12,\n" +
 	"\x12tracked_until_told\x18F \x01(\bR\x10trackedUntilTold\x12\x15\n" +
-	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\"\xd3\x02\n" +
+	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\x12\x1b\n" +
+	"\tdir_cause\x18Q \x01(\rR\bdirCause\"\xd3\x02\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x10\n" +

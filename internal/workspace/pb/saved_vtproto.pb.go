@@ -214,6 +214,7 @@ func (m *SavedBranch) CloneVT() *SavedBranch {
 	r.Told = m.Told
 	r.StaleSince = m.StaleSince
 	r.OwnTimesNs = m.OwnTimesNs
+	r.KeepsClones = m.KeepsClones
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*SavedEntry, len(rhs))
 		for k, v := range rhs {
@@ -381,6 +382,7 @@ func (m *SavedEntry) CloneVT() *SavedEntry {
 	r.Indexed = m.Indexed
 	r.TrackedUntilTold = m.TrackedUntilTold
 	r.DirNs = m.DirNs
+	r.DirCause = m.DirCause
 	if rhs := m.Listing; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1164,6 +1166,9 @@ func (this *SavedBranch) EqualVT(that *SavedBranch) bool {
 			}
 		}
 	}
+	if this.KeepsClones != that.KeepsClones {
+		return false
+	}
 	if this.Looks != that.Looks {
 		return false
 	}
@@ -1340,6 +1345,9 @@ func (this *SavedEntry) EqualVT(that *SavedEntry) bool {
 		return false
 	}
 	if this.DirNs != that.DirNs {
+		return false
+	}
+	if this.DirCause != that.DirCause {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2330,6 +2338,18 @@ func (m *SavedBranch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.KeepsClones {
+		i--
+		if m.KeepsClones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Unreported) > 0 {
 		for iNdEx := len(m.Unreported) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Unreported[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2628,6 +2648,13 @@ func (m *SavedEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DirCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirCause))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.DirNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirNs))
@@ -4067,6 +4094,9 @@ func (m *SavedBranch) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeepsClones {
+		n += 3
+	}
 	if m.Looks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Looks))
 	}
@@ -4216,6 +4246,9 @@ func (m *SavedEntry) SizeVT() (n int) {
 	}
 	if m.DirNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirNs))
+	}
+	if m.DirCause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirCause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6526,6 +6559,26 @@ func (m *SavedBranch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsClones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsClones = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
@@ -7555,6 +7608,25 @@ func (m *SavedEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirCause", wireType)
+			}
+			m.DirCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirCause |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11849,6 +11921,26 @@ func (m *SavedBranch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsClones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsClones = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
@@ -12902,6 +12994,25 @@ func (m *SavedEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirCause", wireType)
+			}
+			m.DirCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirCause |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

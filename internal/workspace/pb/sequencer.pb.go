@@ -205,7 +205,7 @@ func (Turn_Step) EnumDescriptor() ([]byte, []int) {
 	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11, 0}
 }
 
-// With WAITS: what came of the check that it was last told to make ahead.
+// With WAITS: what came of the check that it was last told to make with others' changes.
 type Turn_Early int32
 
 const (
@@ -213,6 +213,10 @@ const (
 	Turn_NONE       Turn_Early = 0
 	Turn_WENT_WELL  Turn_Early = 1
 	Turn_WENT_BADLY Turn_Early = 2
+	// The changes did not fit together, or the batch passed and was not let land.
+	Turn_MISFIT Turn_Early = 3
+	// The batch passed, but the check has changes of its own.
+	Turn_WROTE Turn_Early = 4
 )
 
 // Enum value maps for Turn_Early.
@@ -221,11 +225,15 @@ var (
 		0: "NONE",
 		1: "WENT_WELL",
 		2: "WENT_BADLY",
+		3: "MISFIT",
+		4: "WROTE",
 	}
 	Turn_Early_value = map[string]int32{
 		"NONE":       0,
 		"WENT_WELL":  1,
 		"WENT_BADLY": 2,
+		"MISFIT":     3,
+		"WROTE":      4,
 	}
 )
 
@@ -282,6 +290,8 @@ type Request struct {
 	//	*Request_Inspect
 	//	*Request_Configure
 	//	*Request_Recall
+	//	*Request_Exports
+	//	*Request_Archive
 	//	*Request_AwaitLoss
 	//	*Request_GetChanges
 	Call          isRequest_Call `protobuf_oneof:"call"`
@@ -480,6 +490,24 @@ func (x *Request) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Request) GetExports() *api.ExportsRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Exports); ok {
+			return x.Exports
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetArchive() *api.ArchiveNote {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Archive); ok {
+			return x.Archive
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAwaitLoss() *AwaitLoss {
 	if x != nil {
 		if x, ok := x.Call.(*Request_AwaitLoss); ok {
@@ -558,6 +586,15 @@ type Request_Recall struct {
 	Recall *Recall `protobuf:"bytes,16,opt,name=recall,proto3,oneof"`
 }
 
+type Request_Exports struct {
+	Exports *api.ExportsRequest `protobuf:"bytes,300,opt,name=exports,proto3,oneof"`
+}
+
+type Request_Archive struct {
+	// With no URL, it only asks.
+	Archive *api.ArchiveNote `protobuf:"bytes,220,opt,name=archive,proto3,oneof"`
+}
+
 type Request_AwaitLoss struct {
 	AwaitLoss *AwaitLoss `protobuf:"bytes,50,opt,name=await_loss,json=awaitLoss,proto3,oneof"`
 }
@@ -593,6 +630,10 @@ func (*Request_Inspect) isRequest_Call() {}
 func (*Request_Configure) isRequest_Call() {}
 
 func (*Request_Recall) isRequest_Call() {}
+
+func (*Request_Exports) isRequest_Call() {}
+
+func (*Request_Archive) isRequest_Call() {}
 
 func (*Request_AwaitLoss) isRequest_Call() {}
 
@@ -778,8 +819,9 @@ type Response struct {
 	// The serials of the live runs in rising order, and then the next to be given out.
 	LiveSerials []uint64 `protobuf:"varint,250,rep,packed,name=live_serials,json=liveSerials,proto3" json:"live_serials,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
-	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Changes   []*Changes `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
+	Challenge uint64          `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Changes   []*Changes      `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
+	Exports   []*api.Exported `protobuf:"bytes,300,rep,name=exports,proto3" json:"exports,omitempty"`
 	// With SEARCH_AGAIN: the pause that was asked for has begun.
 	Pause bool `protobuf:"varint,50,opt,name=pause,proto3" json:"pause,omitempty"`
 	// Heartbeat, with FENCED: the incarnation that has the name.
@@ -791,8 +833,12 @@ type Response struct {
 	ConfigIsDelta bool   `protobuf:"varint,131,opt,name=config_is_delta,json=configIsDelta,proto3" json:"config_is_delta,omitempty"`
 	// Answers a Turn: the run's checks should wait.
 	NotYourTurn bool `protobuf:"varint,270,opt,name=not_your_turn,json=notYourTurn,proto3" json:"not_your_turn,omitempty"`
-	// Answers a Turn that asks or waits: the run does not have the turn, but is to check on top of this.
-	Ahead         *Ahead `protobuf:"bytes,271,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Answers a Turn that asks or waits: the run is to check with others' changes. Unless it has the turn, it does not land yet.
+	Ahead *Ahead `protobuf:"bytes,271,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Answers an ArchiveNote.
+	Ledger *LedgerSnapshot `protobuf:"bytes,220,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// Inspect, with horizon.
+	Archives      []*ArchiveMark `protobuf:"bytes,221,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1041,13 @@ func (x *Response) GetChanges() []*Changes {
 	return nil
 }
 
+func (x *Response) GetExports() []*api.Exported {
+	if x != nil {
+		return x.Exports
+	}
+	return nil
+}
+
 func (x *Response) GetPause() bool {
 	if x != nil {
 		return x.Pause
@@ -1040,6 +1093,20 @@ func (x *Response) GetNotYourTurn() bool {
 func (x *Response) GetAhead() *Ahead {
 	if x != nil {
 		return x.Ahead
+	}
+	return nil
+}
+
+func (x *Response) GetLedger() *LedgerSnapshot {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+func (x *Response) GetArchives() []*ArchiveMark {
+	if x != nil {
+		return x.Archives
 	}
 	return nil
 }
@@ -1818,13 +1885,22 @@ type Turn struct {
 	Lost bool `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
 	// It can check on top of others' changes.
 	GoesAhead bool `protobuf:"varint,9,opt,name=goes_ahead,json=goesAhead,proto3" json:"goes_ahead,omitempty"`
-	// With the first CHECKS of each check, if the files are small enough.
+	// With the first CHECKS of each check and with an offer, if the files are small enough. Any other ASKS or WAITS has only the edits.
 	Cargo *Cargo     `protobuf:"bytes,10,opt,name=cargo,proto3" json:"cargo,omitempty"`
 	Early Turn_Early `protobuf:"varint,11,opt,name=early,proto3,enum=branchyard.cluster.Turn_Early" json:"early,omitempty"`
 	// With the first CHECKS of its turn: that result was of no use.
 	Missed bool `protobuf:"varint,12,opt,name=missed,proto3" json:"missed,omitempty"`
 	// With PASSED: the check could have been made ahead.
-	Replayable    bool `protobuf:"varint,13,opt,name=replayable,proto3" json:"replayable,omitempty"`
+	Replayable bool `protobuf:"varint,13,opt,name=replayable,proto3" json:"replayable,omitempty"`
+	// It will make an offer whenever it waits.
+	Shares bool `protobuf:"varint,14,opt,name=shares,proto3" json:"shares,omitempty"`
+	// With WAITS: what is to land if it passes in another run's batch. It stands until the wait ends.
+	Offer *Submit `protobuf:"bytes,15,opt,name=offer,proto3" json:"offer,omitempty"`
+	// With WENT_BADLY, for a batch: the serials of the runs whose files its output names, in that order. Zero is the run itself.
+	// With MISFIT: the passengers whose searches may have changed.
+	Named []uint64 `protobuf:"varint,16,rep,packed,name=named,proto3" json:"named,omitempty"`
+	// If there are none, those that change a folder which it names.
+	Near          []uint64 `protobuf:"varint,17,rep,packed,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1950,10 +2026,46 @@ func (x *Turn) GetReplayable() bool {
 	return false
 }
 
-// Cargo has the files that a run would land.
+func (x *Turn) GetShares() bool {
+	if x != nil {
+		return x.Shares
+	}
+	return false
+}
+
+func (x *Turn) GetOffer() *Submit {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
+func (x *Turn) GetNamed() []uint64 {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *Turn) GetNear() []uint64 {
+	if x != nil {
+		return x.Near
+	}
+	return nil
+}
+
+// Cargo has the changes that a run would land.
 type Cargo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*Cargo_File          `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each body is inline.
+	Mutations []*Mutation `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// The SHA-256 of those, as the run sent them.
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The leader sets this.
+	Serial uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	// For a passenger that is to land, the leader adds its offer's searches. The batch's first run follows them.
+	Searches      []*Search `protobuf:"bytes,5,rep,name=searches,proto3" json:"searches,omitempty"`
+	Searched      *Searched `protobuf:"bytes,6,opt,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,17 +2100,55 @@ func (*Cargo) Descriptor() ([]byte, []int) {
 	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Cargo) GetFiles() []*Cargo_File {
+func (x *Cargo) GetMutations() []*Mutation {
 	if x != nil {
-		return x.Files
+		return x.Mutations
 	}
 	return nil
 }
 
-// Ahead has what is to land before a run, in order.
+func (x *Cargo) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Cargo) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Cargo) GetSearches() []*Search {
+	if x != nil {
+		return x.Searches
+	}
+	return nil
+}
+
+func (x *Cargo) GetSearched() *Searched {
+	if x != nil {
+		return x.Searched
+	}
+	return nil
+}
+
+// Ahead has the changes that a check is to see, in the order in which they would land. Each edit has been rebased to follow the others.
 type Ahead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cargoes       []*Cargo               `protobuf:"bytes,1,rep,name=cargoes,proto3" json:"cargoes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cargoes []*Cargo               `protobuf:"bytes,1,rep,name=cargoes,proto3" json:"cargoes,omitempty"`
+	// The run's own edits.
+	Own *Cargo `protobuf:"bytes,2,opt,name=own,proto3" json:"own,omitempty"`
+	// The other runs of its batch.
+	Passengers []*Cargo `protobuf:"bytes,3,rep,name=passengers,proto3" json:"passengers,omitempty"`
+	// The version that all of those go on top of.
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The check only shows whether these changes are good. If they are the run's alone, a failure ends it.
+	Probe bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Some edit does not merge, so there is nothing to check.
+	Misfit        bool `protobuf:"varint,6,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2040,6 +2190,104 @@ func (x *Ahead) GetCargoes() []*Cargo {
 	return nil
 }
 
+func (x *Ahead) GetOwn() *Cargo {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *Ahead) GetPassengers() []*Cargo {
+	if x != nil {
+		return x.Passengers
+	}
+	return nil
+}
+
+func (x *Ahead) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Ahead) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+func (x *Ahead) GetMisfit() bool {
+	if x != nil {
+		return x.Misfit
+	}
+	return false
+}
+
+// A SharedCheck has passed on the changes of the run that submits, followed by those of some others.
+type SharedCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each lacks its mutations. The scope of their searches is in that of the Submit.
+	Passengers []*Cargo `protobuf:"bytes,1,rep,name=passengers,proto3" json:"passengers,omitempty"`
+	// What the check read of the version under them all. It has no mutations.
+	Seen          *Commit   `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	Searched      *Searched `protobuf:"bytes,3,opt,name=searched,proto3" json:"searched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedCheck) Reset() {
+	*x = SharedCheck{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedCheck) ProtoMessage() {}
+
+func (x *SharedCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedCheck.ProtoReflect.Descriptor instead.
+func (*SharedCheck) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SharedCheck) GetPassengers() []*Cargo {
+	if x != nil {
+		return x.Passengers
+	}
+	return nil
+}
+
+func (x *SharedCheck) GetSeen() *Commit {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *SharedCheck) GetSearched() *Searched {
+	if x != nil {
+		return x.Searched
+	}
+	return nil
+}
+
 // Amend changes what the leader knows of a live run. No field ever falls, so a late copy changes nothing.
 type Amend struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2056,7 +2304,7 @@ type Amend struct {
 
 func (x *Amend) Reset() {
 	*x = Amend{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2316,7 @@ func (x *Amend) String() string {
 func (*Amend) ProtoMessage() {}
 
 func (x *Amend) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2329,7 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amend.ProtoReflect.Descriptor instead.
 func (*Amend) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Amend) GetTimeoutMs() uint32 {
@@ -2144,7 +2392,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2404,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2417,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetAttempt() *Attempt {
@@ -2222,7 +2470,7 @@ type MoveOffer struct {
 
 func (x *MoveOffer) Reset() {
 	*x = MoveOffer{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2482,7 @@ func (x *MoveOffer) String() string {
 func (*MoveOffer) ProtoMessage() {}
 
 func (x *MoveOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2495,7 @@ func (x *MoveOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOffer.ProtoReflect.Descriptor instead.
 func (*MoveOffer) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveOffer) GetWorker() string {
@@ -2287,7 +2535,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2547,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2560,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reserve) GetWanted() *Footprint {
@@ -2347,7 +2595,7 @@ type StageProof struct {
 
 func (x *StageProof) Reset() {
 	*x = StageProof{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2607,7 @@ func (x *StageProof) String() string {
 func (*StageProof) ProtoMessage() {}
 
 func (x *StageProof) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2620,7 @@ func (x *StageProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageProof.ProtoReflect.Descriptor instead.
 func (*StageProof) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StageProof) GetShard() uint32 {
@@ -2404,15 +2652,17 @@ type Submit struct {
 	// Set if the commit has searches.
 	Searched *Searched `protobuf:"bytes,20,opt,name=searched,proto3" json:"searched,omitempty"`
 	// Unset if the run has the operator's rights.
-	Permit        *Permit       `protobuf:"bytes,60,opt,name=permit,proto3" json:"permit,omitempty"`
-	CheckedUnder  *CheckedUnder `protobuf:"bytes,62,opt,name=checked_under,json=checkedUnder,proto3" json:"checked_under,omitempty"`
+	Permit       *Permit       `protobuf:"bytes,60,opt,name=permit,proto3" json:"permit,omitempty"`
+	CheckedUnder *CheckedUnder `protobuf:"bytes,62,opt,name=checked_under,json=checkedUnder,proto3" json:"checked_under,omitempty"`
+	// The passengers' offers land next, or else nothing does and the answer is CHECK_AGAIN.
+	Shared        *SharedCheck `protobuf:"bytes,330,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2674,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2687,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Submit) GetCommit() *Commit {
@@ -2496,6 +2746,13 @@ func (x *Submit) GetCheckedUnder() *CheckedUnder {
 	return nil
 }
 
+func (x *Submit) GetShared() *SharedCheck {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
 // CheckedUnder names the settings that decided a commit's checks. The leader compares them with those in force.
 type CheckedUnder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2508,7 +2765,7 @@ type CheckedUnder struct {
 
 func (x *CheckedUnder) Reset() {
 	*x = CheckedUnder{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2777,7 @@ func (x *CheckedUnder) String() string {
 func (*CheckedUnder) ProtoMessage() {}
 
 func (x *CheckedUnder) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2790,7 @@ func (x *CheckedUnder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckedUnder.ProtoReflect.Descriptor instead.
 func (*CheckedUnder) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckedUnder) GetPolicyVersion() uint64 {
@@ -2563,7 +2820,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2832,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2845,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Permit) GetReviewed() bool {
@@ -2637,7 +2894,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2906,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2919,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -2731,7 +2988,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3000,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3013,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -2815,7 +3072,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +3084,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +3097,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -2919,14 +3176,15 @@ type Heartbeat struct {
 	// A follower lists the sequencers that it does not hear.
 	Silences map[uint64]uint32 `protobuf:"bytes,241,rep,name=silences,proto3" json:"silences,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// How much more a store could hold before its disk is low, once its garbage is gone.
-	RoomBytes     *uint64 `protobuf:"varint,260,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
+	RoomBytes     *uint64        `protobuf:"varint,260,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
+	Warnings      []*api.Warning `protobuf:"bytes,201,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3196,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3209,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -3122,6 +3380,13 @@ func (x *Heartbeat) GetRoomBytes() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetWarnings() []*api.Warning {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
 type Demand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3136,7 +3401,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3413,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3426,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Demand) GetTenant() string {
@@ -3215,7 +3480,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3492,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3505,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -3326,7 +3591,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3603,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3616,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -3429,7 +3694,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3706,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3719,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetHead) GetPin() bool {
@@ -3485,7 +3750,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3762,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3775,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRun) GetRun() string {
@@ -3546,7 +3811,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3823,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3836,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -3599,7 +3864,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3876,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3889,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -3652,7 +3917,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3929,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3942,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Kill) GetRun() string {
@@ -3711,7 +3976,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3988,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +4001,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -3790,6 +4055,8 @@ type Configure struct {
 	DrainNode      string      `protobuf:"bytes,3,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode     string      `protobuf:"bytes,4,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	KeepVersions   *uint64     `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	// It goes with keep_versions.
+	KeepSeconds uint64 `protobuf:"varint,200,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
 	// For a new tenant: the version as of which its shadowed_for is complete.
 	MailboxesScanned *uint64 `protobuf:"varint,6,opt,name=mailboxes_scanned,json=mailboxesScanned,proto3,oneof" json:"mailboxes_scanned,omitempty"`
 	// As in ConfigureRequest.
@@ -3803,7 +4070,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +4082,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +4095,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -3866,6 +4133,13 @@ func (x *Configure) GetKeepVersions() uint64 {
 	return 0
 }
 
+func (x *Configure) GetKeepSeconds() uint64 {
+	if x != nil {
+		return x.KeepSeconds
+	}
+	return 0
+}
+
 func (x *Configure) GetMailboxesScanned() uint64 {
 	if x != nil && x.MailboxesScanned != nil {
 		return *x.MailboxesScanned
@@ -3894,73 +4168,11 @@ func (x *Configure) GetSetImage() *api.Image {
 	return nil
 }
 
-type Cargo_File struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Any bytes.
-	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	// Zero for a removal.
-	Mode          uint32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Cargo_File) Reset() {
-	*x = Cargo_File{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Cargo_File) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Cargo_File) ProtoMessage() {}
-
-func (x *Cargo_File) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Cargo_File.ProtoReflect.Descriptor instead.
-func (*Cargo_File) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12, 0}
-}
-
-func (x *Cargo_File) GetPath() []byte {
-	if x != nil {
-		return x.Path
-	}
-	return nil
-}
-
-func (x *Cargo_File) GetMode() uint32 {
-	if x != nil {
-		return x.Mode
-	}
-	return 0
-}
-
-func (x *Cargo_File) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x19branchyard/v1/image.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xbc\b\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1cbranchyard/cluster/log.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1bbranchyard/v1/archive.proto\x1a\x1abranchyard/v1/export.proto\x1a\x19branchyard/v1/image.proto\x1a\x1dbranchyard/v1/retention.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xb1\t\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
@@ -3980,7 +4192,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x04kill\x18\r \x01(\v2\x18.branchyard.cluster.KillH\x00R\x04kill\x127\n" +
 	"\ainspect\x18\x0e \x01(\v2\x1b.branchyard.cluster.InspectH\x00R\ainspect\x12=\n" +
 	"\tconfigure\x18\x0f \x01(\v2\x1d.branchyard.cluster.ConfigureH\x00R\tconfigure\x124\n" +
-	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recall\x12>\n" +
+	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recall\x12:\n" +
+	"\aexports\x18\xac\x02 \x01(\v2\x1d.branchyard.v1.ExportsRequestH\x00R\aexports\x127\n" +
+	"\aarchive\x18\xdc\x01 \x01(\v2\x1a.branchyard.v1.ArchiveNoteH\x00R\aarchive\x12>\n" +
 	"\n" +
 	"await_loss\x182 \x01(\v2\x1d.branchyard.cluster.AwaitLossH\x00R\tawaitLoss\x12A\n" +
 	"\vget_changes\x18( \x01(\v2\x1e.branchyard.cluster.GetChangesH\x00R\n" +
@@ -3995,7 +4209,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xbd\v\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xec\f\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -4024,7 +4238,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\ahorizon\x18\\ \x01(\x04R\ahorizon\x12\"\n" +
 	"\flive_serials\x18\xfa\x01 \x03(\x04R\vliveSerials\x12\x1c\n" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
-	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x14\n" +
+	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x122\n" +
+	"\aexports\x18\xac\x02 \x03(\v2\x17.branchyard.v1.ExportedR\aexports\x12\x14\n" +
 	"\x05pause\x182 \x01(\bR\x05pause\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12<\n" +
 	"\tworkloads\x18\xaa\x01 \x01(\v2\x1d.branchyard.cluster.WorkloadsR\tworkloads\x12\x1e\n" +
@@ -4032,7 +4247,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"config_tag\x18\x82\x01 \x01(\x06R\tconfigTag\x12'\n" +
 	"\x0fconfig_is_delta\x18\x83\x01 \x01(\bR\rconfigIsDelta\x12#\n" +
 	"\rnot_your_turn\x18\x8e\x02 \x01(\bR\vnotYourTurn\x120\n" +
-	"\x05ahead\x18\x8f\x02 \x01(\v2\x19.branchyard.cluster.AheadR\x05ahead\"\xde\x01\n" +
+	"\x05ahead\x18\x8f\x02 \x01(\v2\x19.branchyard.cluster.AheadR\x05ahead\x12;\n" +
+	"\x06ledger\x18\xdc\x01 \x01(\v2\".branchyard.cluster.LedgerSnapshotR\x06ledger\x12<\n" +
+	"\barchives\x18\xdd\x01 \x03(\v2\x1f.branchyard.cluster.ArchiveMarkR\barchives\"\xde\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4123,7 +4340,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x120\n" +
 	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\x12-\n" +
-	"\x04turn\x18\x8e\x02 \x01(\v2\x18.branchyard.cluster.TurnR\x04turn\"\x88\x04\n" +
+	"\x04turn\x18\x8e\x02 \x01(\v2\x18.branchyard.cluster.TurnR\x04turn\"\x93\x05\n" +
 	"\x04Turn\x121\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1d.branchyard.cluster.Turn.StepR\x04step\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -4141,7 +4358,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06missed\x18\f \x01(\bR\x06missed\x12\x1e\n" +
 	"\n" +
 	"replayable\x18\r \x01(\bR\n" +
-	"replayable\"?\n" +
+	"replayable\x12\x16\n" +
+	"\x06shares\x18\x0e \x01(\bR\x06shares\x120\n" +
+	"\x05offer\x18\x0f \x01(\v2\x1a.branchyard.cluster.SubmitR\x05offer\x12\x14\n" +
+	"\x05named\x18\x10 \x03(\x04R\x05named\x12\x12\n" +
+	"\x04near\x18\x11 \x03(\x04R\x04near\"?\n" +
 	"\x04Step\x12\b\n" +
 	"\x04ASKS\x10\x00\x12\t\n" +
 	"\x05WAITS\x10\x01\x12\n" +
@@ -4150,20 +4371,36 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"\x06PASSED\x10\x03\x12\n" +
 	"\n" +
-	"\x06LEAVES\x10\x04\"0\n" +
+	"\x06LEAVES\x10\x04\"G\n" +
 	"\x05Early\x12\b\n" +
 	"\x04NONE\x10\x00\x12\r\n" +
 	"\tWENT_WELL\x10\x01\x12\x0e\n" +
 	"\n" +
-	"WENT_BADLY\x10\x02\"\x81\x01\n" +
-	"\x05Cargo\x124\n" +
-	"\x05files\x18\x01 \x03(\v2\x1e.branchyard.cluster.Cargo.FileR\x05files\x1aB\n" +
-	"\x04File\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
-	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"<\n" +
+	"WENT_BADLY\x10\x02\x12\n" +
+	"\n" +
+	"\x06MISFIT\x10\x03\x12\t\n" +
+	"\x05WROTE\x10\x04\"\xeb\x01\n" +
+	"\x05Cargo\x12:\n" +
+	"\tmutations\x18\x02 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\x126\n" +
+	"\bsearches\x18\x05 \x03(\v2\x1a.branchyard.cluster.SearchR\bsearches\x128\n" +
+	"\bsearched\x18\x06 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearchedJ\x04\b\x01\x10\x02\"\xec\x01\n" +
 	"\x05Ahead\x123\n" +
-	"\acargoes\x18\x01 \x03(\v2\x19.branchyard.cluster.CargoR\acargoes\"\x81\x02\n" +
+	"\acargoes\x18\x01 \x03(\v2\x19.branchyard.cluster.CargoR\acargoes\x12+\n" +
+	"\x03own\x18\x02 \x01(\v2\x19.branchyard.cluster.CargoR\x03own\x129\n" +
+	"\n" +
+	"passengers\x18\x03 \x03(\v2\x19.branchyard.cluster.CargoR\n" +
+	"passengers\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05probe\x18\x05 \x01(\bR\x05probe\x12\x16\n" +
+	"\x06misfit\x18\x06 \x01(\bR\x06misfit\"\xb2\x01\n" +
+	"\vSharedCheck\x129\n" +
+	"\n" +
+	"passengers\x18\x01 \x03(\v2\x19.branchyard.cluster.CargoR\n" +
+	"passengers\x12.\n" +
+	"\x04seen\x18\x02 \x01(\v2\x1a.branchyard.cluster.CommitR\x04seen\x128\n" +
+	"\bsearched\x18\x03 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearched\"\x81\x02\n" +
 	"\x05Amend\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x1a\n" +
@@ -4194,7 +4431,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"StageProof\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xb8\x03\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xf2\x03\n" +
 	"\x06Submit\x122\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
@@ -4203,7 +4440,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\rown_mailboxes\x18\x05 \x03(\tR\fownMailboxes\x128\n" +
 	"\bsearched\x18\x14 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearched\x122\n" +
 	"\x06permit\x18< \x01(\v2\x1a.branchyard.cluster.PermitR\x06permit\x12E\n" +
-	"\rchecked_under\x18> \x01(\v2 .branchyard.cluster.CheckedUnderR\fcheckedUnderJ\x04\b=\x10>\"O\n" +
+	"\rchecked_under\x18> \x01(\v2 .branchyard.cluster.CheckedUnderR\fcheckedUnder\x128\n" +
+	"\x06shared\x18\xca\x02 \x01(\v2\x1f.branchyard.cluster.SharedCheckR\x06sharedJ\x04\b=\x10>\"O\n" +
 	"\fCheckedUnder\x12%\n" +
 	"\x0epolicy_version\x18\x01 \x01(\x04R\rpolicyVersion\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\fR\asandbox\"n\n" +
@@ -4233,7 +4471,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xcc\a\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x81\b\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -4261,7 +4499,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0ekeeps_requests\x18\xf0\x01 \x01(\bR\rkeepsRequests\x12H\n" +
 	"\bsilences\x18\xf1\x01 \x03(\v2+.branchyard.cluster.Heartbeat.SilencesEntryR\bsilences\x12#\n" +
 	"\n" +
-	"room_bytes\x18\x84\x02 \x01(\x04H\x01R\troomBytes\x88\x01\x01\x1a;\n" +
+	"room_bytes\x18\x84\x02 \x01(\x04H\x01R\troomBytes\x88\x01\x01\x123\n" +
+	"\bwarnings\x18\xc9\x01 \x03(\v2\x16.branchyard.v1.WarningR\bwarnings\x1a;\n" +
 	"\rSilencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x11\n" +
@@ -4317,7 +4556,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x01(\rR\x04runs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x19\n" +
 	"\buse_only\x18\x05 \x01(\bR\auseOnly\x12\"\n" +
-	"\flive_serials\x18\xfa\x01 \x01(\bR\vliveSerials\"\xc9\x04\n" +
+	"\flive_serials\x18\xfa\x01 \x01(\bR\vliveSerials\"\xed\x04\n" +
 	"\tConfigure\x12>\n" +
 	"\x0fprevious_tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x0epreviousTenant\x124\n" +
 	"\n" +
@@ -4326,7 +4565,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"drain_node\x18\x03 \x01(\tR\tdrainNode\x12\x1f\n" +
 	"\vremove_node\x18\x04 \x01(\tR\n" +
 	"removeNode\x12(\n" +
-	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
+	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12\"\n" +
+	"\fkeep_seconds\x18\xc8\x01 \x01(\x04R\vkeepSeconds\x120\n" +
 	"\x11mailboxes_scanned\x18\x06 \x01(\x04H\x01R\x10mailboxesScanned\x88\x01\x01\x12Z\n" +
 	"\x0fcommitted_bytes\x18\a \x03(\v21.branchyard.cluster.Configure.CommittedBytesEntryR\x0ecommittedBytes\x120\n" +
 	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x121\n" +
@@ -4352,141 +4592,163 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
-	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
-	(Turn_Step)(0),          // 1: branchyard.cluster.Turn.Step
-	(Turn_Early)(0),         // 2: branchyard.cluster.Turn.Early
-	(*Request)(nil),         // 3: branchyard.cluster.Request
-	(*Attempt)(nil),         // 4: branchyard.cluster.Attempt
-	(*Fence)(nil),           // 5: branchyard.cluster.Fence
-	(*Response)(nil),        // 6: branchyard.cluster.Response
-	(*Workloads)(nil),       // 7: branchyard.cluster.Workloads
-	(*Start)(nil),           // 8: branchyard.cluster.Start
-	(*Stale)(nil),           // 9: branchyard.cluster.Stale
-	(*Refusal)(nil),         // 10: branchyard.cluster.Refusal
-	(*Accept)(nil),          // 11: branchyard.cluster.Accept
-	(*Footprint)(nil),       // 12: branchyard.cluster.Footprint
-	(*Check)(nil),           // 13: branchyard.cluster.Check
-	(*Turn)(nil),            // 14: branchyard.cluster.Turn
-	(*Cargo)(nil),           // 15: branchyard.cluster.Cargo
-	(*Ahead)(nil),           // 16: branchyard.cluster.Ahead
-	(*Amend)(nil),           // 17: branchyard.cluster.Amend
-	(*Move)(nil),            // 18: branchyard.cluster.Move
-	(*MoveOffer)(nil),       // 19: branchyard.cluster.MoveOffer
-	(*Reserve)(nil),         // 20: branchyard.cluster.Reserve
-	(*StageProof)(nil),      // 21: branchyard.cluster.StageProof
-	(*Submit)(nil),          // 22: branchyard.cluster.Submit
-	(*CheckedUnder)(nil),    // 23: branchyard.cluster.CheckedUnder
-	(*Permit)(nil),          // 24: branchyard.cluster.Permit
-	(*Retry)(nil),           // 25: branchyard.cluster.Retry
-	(*Finish)(nil),          // 26: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 27: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 28: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 29: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 30: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 31: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 32: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 33: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 34: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 35: branchyard.cluster.Recall
-	(*Kill)(nil),            // 36: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 37: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 38: branchyard.cluster.Configure
-	(*Cargo_File)(nil),      // 39: branchyard.cluster.Cargo.File
-	nil,                     // 40: branchyard.cluster.Heartbeat.SilencesEntry
-	nil,                     // 41: branchyard.cluster.Configure.CommittedBytesEntry
-	(*GetChanges)(nil),      // 42: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 43: branchyard.v1.Receipt
-	(*Config)(nil),          // 44: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 45: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 46: branchyard.v1.Reservation
-	(*Changes)(nil),         // 47: branchyard.cluster.Changes
-	(*Entry)(nil),           // 48: branchyard.cluster.Entry
-	(*Commit)(nil),          // 49: branchyard.cluster.Commit
-	(*Body)(nil),            // 50: branchyard.cluster.Body
-	(*Searched)(nil),        // 51: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 52: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 53: branchyard.cluster.Mutation
-	(*Node)(nil),            // 54: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 55: branchyard.v1.Tenant
-	(*api.TrustChange)(nil), // 56: branchyard.v1.TrustChange
-	(*api.Image)(nil),       // 57: branchyard.v1.Image
+	(Response_Status)(0),       // 0: branchyard.cluster.Response.Status
+	(Turn_Step)(0),             // 1: branchyard.cluster.Turn.Step
+	(Turn_Early)(0),            // 2: branchyard.cluster.Turn.Early
+	(*Request)(nil),            // 3: branchyard.cluster.Request
+	(*Attempt)(nil),            // 4: branchyard.cluster.Attempt
+	(*Fence)(nil),              // 5: branchyard.cluster.Fence
+	(*Response)(nil),           // 6: branchyard.cluster.Response
+	(*Workloads)(nil),          // 7: branchyard.cluster.Workloads
+	(*Start)(nil),              // 8: branchyard.cluster.Start
+	(*Stale)(nil),              // 9: branchyard.cluster.Stale
+	(*Refusal)(nil),            // 10: branchyard.cluster.Refusal
+	(*Accept)(nil),             // 11: branchyard.cluster.Accept
+	(*Footprint)(nil),          // 12: branchyard.cluster.Footprint
+	(*Check)(nil),              // 13: branchyard.cluster.Check
+	(*Turn)(nil),               // 14: branchyard.cluster.Turn
+	(*Cargo)(nil),              // 15: branchyard.cluster.Cargo
+	(*Ahead)(nil),              // 16: branchyard.cluster.Ahead
+	(*SharedCheck)(nil),        // 17: branchyard.cluster.SharedCheck
+	(*Amend)(nil),              // 18: branchyard.cluster.Amend
+	(*Move)(nil),               // 19: branchyard.cluster.Move
+	(*MoveOffer)(nil),          // 20: branchyard.cluster.MoveOffer
+	(*Reserve)(nil),            // 21: branchyard.cluster.Reserve
+	(*StageProof)(nil),         // 22: branchyard.cluster.StageProof
+	(*Submit)(nil),             // 23: branchyard.cluster.Submit
+	(*CheckedUnder)(nil),       // 24: branchyard.cluster.CheckedUnder
+	(*Permit)(nil),             // 25: branchyard.cluster.Permit
+	(*Retry)(nil),              // 26: branchyard.cluster.Retry
+	(*Finish)(nil),             // 27: branchyard.cluster.Finish
+	(*AddChunk)(nil),           // 28: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),          // 29: branchyard.cluster.Heartbeat
+	(*Demand)(nil),             // 30: branchyard.cluster.Demand
+	(*ShardProgress)(nil),      // 31: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),          // 32: branchyard.cluster.TenantUse
+	(*GetHead)(nil),            // 33: branchyard.cluster.GetHead
+	(*GetRun)(nil),             // 34: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),          // 35: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),             // 36: branchyard.cluster.Recall
+	(*Kill)(nil),               // 37: branchyard.cluster.Kill
+	(*Inspect)(nil),            // 38: branchyard.cluster.Inspect
+	(*Configure)(nil),          // 39: branchyard.cluster.Configure
+	nil,                        // 40: branchyard.cluster.Heartbeat.SilencesEntry
+	nil,                        // 41: branchyard.cluster.Configure.CommittedBytesEntry
+	(*api.ExportsRequest)(nil), // 42: branchyard.v1.ExportsRequest
+	(*api.ArchiveNote)(nil),    // 43: branchyard.v1.ArchiveNote
+	(*GetChanges)(nil),         // 44: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),        // 45: branchyard.v1.Receipt
+	(*Config)(nil),             // 46: branchyard.cluster.Config
+	(*api.LiveRun)(nil),        // 47: branchyard.v1.LiveRun
+	(*api.Reservation)(nil),    // 48: branchyard.v1.Reservation
+	(*Changes)(nil),            // 49: branchyard.cluster.Changes
+	(*api.Exported)(nil),       // 50: branchyard.v1.Exported
+	(*LedgerSnapshot)(nil),     // 51: branchyard.cluster.LedgerSnapshot
+	(*ArchiveMark)(nil),        // 52: branchyard.cluster.ArchiveMark
+	(*Entry)(nil),              // 53: branchyard.cluster.Entry
+	(*Mutation)(nil),           // 54: branchyard.cluster.Mutation
+	(*Search)(nil),             // 55: branchyard.cluster.Search
+	(*Searched)(nil),           // 56: branchyard.cluster.Searched
+	(*Commit)(nil),             // 57: branchyard.cluster.Commit
+	(*Body)(nil),               // 58: branchyard.cluster.Body
+	(*api.Conflict)(nil),       // 59: branchyard.v1.Conflict
+	(*Node)(nil),               // 60: branchyard.cluster.Node
+	(*api.Warning)(nil),        // 61: branchyard.v1.Warning
+	(*api.Tenant)(nil),         // 62: branchyard.v1.Tenant
+	(*api.TrustChange)(nil),    // 63: branchyard.v1.TrustChange
+	(*api.Image)(nil),          // 64: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	4,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
 	5,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
 	11, // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
 	13, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
-	20, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
-	22, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	25, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	26, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	27, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	28, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	32, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	33, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	36, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	37, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	38, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	35, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	34, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	42, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
-	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	8,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	9,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	43, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	10, // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	44, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	45, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	46, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	28, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	31, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	47, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	7,  // 29: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	16, // 30: branchyard.cluster.Response.ahead:type_name -> branchyard.cluster.Ahead
-	48, // 31: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	43, // 32: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
-	18, // 33: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
-	5,  // 34: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
-	17, // 35: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
-	14, // 36: branchyard.cluster.Check.turn:type_name -> branchyard.cluster.Turn
-	1,  // 37: branchyard.cluster.Turn.step:type_name -> branchyard.cluster.Turn.Step
-	15, // 38: branchyard.cluster.Turn.cargo:type_name -> branchyard.cluster.Cargo
-	2,  // 39: branchyard.cluster.Turn.early:type_name -> branchyard.cluster.Turn.Early
-	39, // 40: branchyard.cluster.Cargo.files:type_name -> branchyard.cluster.Cargo.File
-	15, // 41: branchyard.cluster.Ahead.cargoes:type_name -> branchyard.cluster.Cargo
-	4,  // 42: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
-	19, // 43: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
-	12, // 44: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	49, // 45: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	43, // 46: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	50, // 47: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	21, // 48: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	51, // 49: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	24, // 50: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	23, // 51: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
-	52, // 52: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	12, // 53: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	43, // 54: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	50, // 55: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	50, // 56: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	21, // 57: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	53, // 58: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	21, // 59: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	54, // 60: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	30, // 61: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	31, // 62: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	29, // 63: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	40, // 64: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
-	55, // 65: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	55, // 66: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	41, // 67: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
-	56, // 68: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	57, // 69: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	21, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
+	23, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
+	26, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	27, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	28, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	29, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	33, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	34, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	37, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	38, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	39, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	36, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	42, // 16: branchyard.cluster.Request.exports:type_name -> branchyard.v1.ExportsRequest
+	43, // 17: branchyard.cluster.Request.archive:type_name -> branchyard.v1.ArchiveNote
+	35, // 18: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	44, // 19: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	0,  // 20: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
+	8,  // 21: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	9,  // 22: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	45, // 23: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	10, // 24: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	46, // 25: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	47, // 26: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	48, // 27: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	29, // 28: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	32, // 29: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	49, // 30: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	50, // 31: branchyard.cluster.Response.exports:type_name -> branchyard.v1.Exported
+	7,  // 32: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
+	16, // 33: branchyard.cluster.Response.ahead:type_name -> branchyard.cluster.Ahead
+	51, // 34: branchyard.cluster.Response.ledger:type_name -> branchyard.cluster.LedgerSnapshot
+	52, // 35: branchyard.cluster.Response.archives:type_name -> branchyard.cluster.ArchiveMark
+	53, // 36: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	45, // 37: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	19, // 38: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
+	5,  // 39: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
+	18, // 40: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
+	14, // 41: branchyard.cluster.Check.turn:type_name -> branchyard.cluster.Turn
+	1,  // 42: branchyard.cluster.Turn.step:type_name -> branchyard.cluster.Turn.Step
+	15, // 43: branchyard.cluster.Turn.cargo:type_name -> branchyard.cluster.Cargo
+	2,  // 44: branchyard.cluster.Turn.early:type_name -> branchyard.cluster.Turn.Early
+	23, // 45: branchyard.cluster.Turn.offer:type_name -> branchyard.cluster.Submit
+	54, // 46: branchyard.cluster.Cargo.mutations:type_name -> branchyard.cluster.Mutation
+	55, // 47: branchyard.cluster.Cargo.searches:type_name -> branchyard.cluster.Search
+	56, // 48: branchyard.cluster.Cargo.searched:type_name -> branchyard.cluster.Searched
+	15, // 49: branchyard.cluster.Ahead.cargoes:type_name -> branchyard.cluster.Cargo
+	15, // 50: branchyard.cluster.Ahead.own:type_name -> branchyard.cluster.Cargo
+	15, // 51: branchyard.cluster.Ahead.passengers:type_name -> branchyard.cluster.Cargo
+	15, // 52: branchyard.cluster.SharedCheck.passengers:type_name -> branchyard.cluster.Cargo
+	57, // 53: branchyard.cluster.SharedCheck.seen:type_name -> branchyard.cluster.Commit
+	56, // 54: branchyard.cluster.SharedCheck.searched:type_name -> branchyard.cluster.Searched
+	4,  // 55: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
+	20, // 56: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
+	12, // 57: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	57, // 58: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	45, // 59: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	58, // 60: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	22, // 61: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	56, // 62: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	25, // 63: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	24, // 64: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
+	17, // 65: branchyard.cluster.Submit.shared:type_name -> branchyard.cluster.SharedCheck
+	59, // 66: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	12, // 67: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	45, // 68: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	58, // 69: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	58, // 70: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	22, // 71: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	54, // 72: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	22, // 73: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	60, // 74: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	31, // 75: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	32, // 76: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	30, // 77: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	40, // 78: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
+	61, // 79: branchyard.cluster.Heartbeat.warnings:type_name -> branchyard.v1.Warning
+	62, // 80: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	62, // 81: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	41, // 82: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
+	63, // 83: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	64, // 84: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -4496,6 +4758,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 	}
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_config_proto_init()
+	file_branchyard_cluster_log_proto_init()
 	file_branchyard_cluster_invalidation_proto_init()
 	file_branchyard_cluster_search_proto_init()
 	file_branchyard_cluster_store_proto_init()
@@ -4514,12 +4777,14 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_Inspect)(nil),
 		(*Request_Configure)(nil),
 		(*Request_Recall)(nil),
+		(*Request_Exports)(nil),
+		(*Request_Archive)(nil),
 		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[14].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[25].OneofWrappers = []any{}
-	file_branchyard_cluster_sequencer_proto_msgTypes[35].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[15].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[26].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -184,6 +184,64 @@ func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{3, 0}
 }
 
+// The numbers are part of the stored format.
+type Selection_Trait int32
+
+const (
+	Selection_COMMITTED Selection_Trait = 0
+	// Aborted, and no dry run that succeeded.
+	Selection_FAILED  Selection_Trait = 1
+	Selection_KILLED  Selection_Trait = 2
+	Selection_DRY_RUN Selection_Trait = 3
+	// It lost an attempt to a conflict.
+	Selection_CONFLICTED Selection_Trait = 4
+)
+
+// Enum value maps for Selection_Trait.
+var (
+	Selection_Trait_name = map[int32]string{
+		0: "COMMITTED",
+		1: "FAILED",
+		2: "KILLED",
+		3: "DRY_RUN",
+		4: "CONFLICTED",
+	}
+	Selection_Trait_value = map[string]int32{
+		"COMMITTED":  0,
+		"FAILED":     1,
+		"KILLED":     2,
+		"DRY_RUN":    3,
+		"CONFLICTED": 4,
+	}
+)
+
+func (x Selection_Trait) Enum() *Selection_Trait {
+	p := new(Selection_Trait)
+	*p = x
+	return p
+}
+
+func (x Selection_Trait) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Selection_Trait) Descriptor() protoreflect.EnumDescriptor {
+	return file_branchyard_cluster_store_proto_enumTypes[3].Descriptor()
+}
+
+func (Selection_Trait) Type() protoreflect.EnumType {
+	return &file_branchyard_cluster_store_proto_enumTypes[3]
+}
+
+func (x Selection_Trait) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Selection_Trait.Descriptor instead.
+func (Selection_Trait) EnumDescriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28, 0}
+}
+
 type AuditRow_Kind int32
 
 const (
@@ -235,11 +293,11 @@ func (x AuditRow_Kind) String() string {
 }
 
 func (AuditRow_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_branchyard_cluster_store_proto_enumTypes[3].Descriptor()
+	return file_branchyard_cluster_store_proto_enumTypes[4].Descriptor()
 }
 
 func (AuditRow_Kind) Type() protoreflect.EnumType {
-	return &file_branchyard_cluster_store_proto_enumTypes[3]
+	return &file_branchyard_cluster_store_proto_enumTypes[4]
 }
 
 func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
@@ -248,7 +306,7 @@ func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditRow_Kind.Descriptor instead.
 func (AuditRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{39, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // FeedRequest asks a sequencer for committed entries. It waits, for a second at most, until there are some.
@@ -467,10 +525,12 @@ type Entry struct {
 	Oldest uint64 `protobuf:"varint,11,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Next   uint64 `protobuf:"varint,12,opt,name=next,proto3" json:"next,omitempty"`
 	// In listings only: the name in its directory, or the whole key.
-	Name          string `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
-	Age           *Age   `protobuf:"bytes,30,opt,name=age,proto3" json:"age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
+	Age  *Age   `protobuf:"bytes,30,opt,name=age,proto3" json:"age,omitempty"`
+	// It is no name's, but stands for the removals in its directory up to its version, which may have been forgotten.
+	StandsForRemoved bool `protobuf:"varint,200,opt,name=stands_for_removed,json=standsForRemoved,proto3" json:"stands_for_removed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -599,6 +659,13 @@ func (x *Entry) GetAge() *Age {
 		return x.Age
 	}
 	return nil
+}
+
+func (x *Entry) GetStandsForRemoved() bool {
+	if x != nil {
+		return x.StandsForRemoved
+	}
+	return false
 }
 
 // LookupRequest reads names from any of one store's shards.
@@ -841,6 +908,8 @@ type ListRequest struct {
 	After string `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
 	// Also the names that have been removed, as MISSING with that version. A removed directory has the mode S_IFDIR.
 	Removed bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
+	// A version, earlier or later, at which the caller has this directory's whole listing without content, or zero.
+	Known uint64 `protobuf:"varint,10,opt,name=known,proto3" json:"known,omitempty"`
 	// As in LookupRequest.
 	ChangesAfter  []uint64 `protobuf:"varint,20,rep,packed,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -940,6 +1009,13 @@ func (x *ListRequest) GetRemoved() bool {
 	return false
 }
 
+func (x *ListRequest) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
 func (x *ListRequest) GetChangesAfter() []uint64 {
 	if x != nil {
 		return x.ChangesAfter
@@ -951,8 +1027,10 @@ type ListReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty at the end.
-	NextPage      []byte       `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	Changes       *PathChanges `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
+	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// If set, there are no entries: the listing is the known one with this applied.
+	Patch         *ListingPatch `protobuf:"bytes,3,opt,name=patch,proto3" json:"patch,omitempty"`
+	Changes       *PathChanges  `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,9 +1079,71 @@ func (x *ListReply) GetNextPage() []byte {
 	return nil
 }
 
+func (x *ListReply) GetPatch() *ListingPatch {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
 func (x *ListReply) GetChanges() *PathChanges {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+// ListingPatch turns a directory's listing at one version into that at another.
+type ListingPatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names whose entries may differ, in order.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// All the entries that those names now have, in order.
+	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingPatch) Reset() {
+	*x = ListingPatch{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingPatch) ProtoMessage() {}
+
+func (x *ListingPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingPatch.ProtoReflect.Descriptor instead.
+func (*ListingPatch) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListingPatch) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListingPatch) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
 	}
 	return nil
 }
@@ -1023,7 +1163,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1175,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1188,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanRequest) GetTenant() string {
@@ -1101,7 +1241,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1253,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1266,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanReply) GetHits() [][]byte {
@@ -1168,14 +1308,16 @@ type ReadRequest struct {
 	Offset  uint64                 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length  uint32                 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
 	// The run whose receipt names the body.
-	Run           string `protobuf:"bytes,8,opt,name=run,proto3" json:"run,omitempty"`
+	Run string `protobuf:"bytes,8,opt,name=run,proto3" json:"run,omitempty"`
+	// If set, asks for no data, but for the part of a merged file that settles this key.
+	Key           string `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1329,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1342,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetTenant() string {
@@ -1259,16 +1401,25 @@ func (x *ReadRequest) GetRun() string {
 	return ""
 }
 
+func (x *ReadRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type ReadReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Unset if only the whole file settles the key.
+	Excerpt       *Excerpt `protobuf:"bytes,2,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1431,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1444,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadReply) GetData() []byte {
@@ -1301,6 +1452,67 @@ func (x *ReadReply) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *ReadReply) GetExcerpt() *Excerpt {
+	if x != nil {
+		return x.Excerpt
+	}
+	return nil
+}
+
+// Excerpt is the first line of a file of sorted key=value lines, and one key's line if that is another.
+type Excerpt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Text  []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// How much further on the key's place is in the file than in the text.
+	Skipped       uint64 `protobuf:"varint,2,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Excerpt) Reset() {
+	*x = Excerpt{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Excerpt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Excerpt) ProtoMessage() {}
+
+func (x *Excerpt) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Excerpt.ProtoReflect.Descriptor instead.
+func (*Excerpt) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Excerpt) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *Excerpt) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
 }
 
 // VersionsRequest lists the changes to the file at a path, newest first.
@@ -1320,7 +1532,7 @@ type VersionsRequest struct {
 
 func (x *VersionsRequest) Reset() {
 	*x = VersionsRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1544,7 @@ func (x *VersionsRequest) String() string {
 func (*VersionsRequest) ProtoMessage() {}
 
 func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1557,7 @@ func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsRequest.ProtoReflect.Descriptor instead.
 func (*VersionsRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VersionsRequest) GetTenant() string {
@@ -1401,7 +1613,7 @@ type VersionsReply struct {
 
 func (x *VersionsReply) Reset() {
 	*x = VersionsReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1625,7 @@ func (x *VersionsReply) String() string {
 func (*VersionsReply) ProtoMessage() {}
 
 func (x *VersionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1638,7 @@ func (x *VersionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsReply.ProtoReflect.Descriptor instead.
 func (*VersionsReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VersionsReply) GetChanges() []*VersionsReply_Change {
@@ -1460,7 +1672,7 @@ type EditsRequest struct {
 
 func (x *EditsRequest) Reset() {
 	*x = EditsRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1684,7 @@ func (x *EditsRequest) String() string {
 func (*EditsRequest) ProtoMessage() {}
 
 func (x *EditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1697,7 @@ func (x *EditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsRequest.ProtoReflect.Descriptor instead.
 func (*EditsRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EditsRequest) GetTenant() string {
@@ -1548,7 +1760,7 @@ type EditsReply struct {
 
 func (x *EditsReply) Reset() {
 	*x = EditsReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1772,7 @@ func (x *EditsReply) String() string {
 func (*EditsReply) ProtoMessage() {}
 
 func (x *EditsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1785,7 @@ func (x *EditsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsReply.ProtoReflect.Descriptor instead.
 func (*EditsReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EditsReply) GetEdits() []byte {
@@ -1597,7 +1809,7 @@ type MessagesRequest struct {
 
 func (x *MessagesRequest) Reset() {
 	*x = MessagesRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1821,7 @@ func (x *MessagesRequest) String() string {
 func (*MessagesRequest) ProtoMessage() {}
 
 func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1834,7 @@ func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesRequest.ProtoReflect.Descriptor instead.
 func (*MessagesRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MessagesRequest) GetTenant() string {
@@ -1670,7 +1882,7 @@ type MessagesReply struct {
 
 func (x *MessagesReply) Reset() {
 	*x = MessagesReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1894,7 @@ func (x *MessagesReply) String() string {
 func (*MessagesReply) ProtoMessage() {}
 
 func (x *MessagesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1907,7 @@ func (x *MessagesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesReply.ProtoReflect.Descriptor instead.
 func (*MessagesReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MessagesReply) GetMessages() [][]byte {
@@ -1717,7 +1929,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1941,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1954,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReceiptRequest) GetTenant() string {
@@ -1777,7 +1989,7 @@ type ReceiptReply struct {
 
 func (x *ReceiptReply) Reset() {
 	*x = ReceiptReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2001,7 @@ func (x *ReceiptReply) String() string {
 func (*ReceiptReply) ProtoMessage() {}
 
 func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2014,7 @@ func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptReply.ProtoReflect.Descriptor instead.
 func (*ReceiptReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReceiptReply) GetEnd() *End {
@@ -1830,7 +2042,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2054,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2067,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EndedRequest) GetTenant() string {
@@ -1883,7 +2095,7 @@ type EndedReply struct {
 
 func (x *EndedReply) Reset() {
 	*x = EndedReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2107,7 @@ func (x *EndedReply) String() string {
 func (*EndedReply) ProtoMessage() {}
 
 func (x *EndedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2120,7 @@ func (x *EndedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedReply.ProtoReflect.Descriptor instead.
 func (*EndedReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EndedReply) GetRuns() []string {
@@ -1942,7 +2154,7 @@ type KeptRequest struct {
 
 func (x *KeptRequest) Reset() {
 	*x = KeptRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2166,7 @@ func (x *KeptRequest) String() string {
 func (*KeptRequest) ProtoMessage() {}
 
 func (x *KeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2179,7 @@ func (x *KeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRequest.ProtoReflect.Descriptor instead.
 func (*KeptRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeptRequest) GetTenant() string {
@@ -2023,7 +2235,7 @@ type KeptReply struct {
 
 func (x *KeptReply) Reset() {
 	*x = KeptReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2247,7 @@ func (x *KeptReply) String() string {
 func (*KeptReply) ProtoMessage() {}
 
 func (x *KeptReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2260,7 @@ func (x *KeptReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptReply.ProtoReflect.Descriptor instead.
 func (*KeptReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeptReply) GetRuns() []string {
@@ -2075,14 +2287,16 @@ type HistoryRequest struct {
 	// Include runs that did not commit.
 	Uncommitted bool `protobuf:"varint,5,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`
 	// Wait for the log up to here.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// If set, only the ends that it selects, and the oldest of the range, which tells how far back in time that goes.
+	Only          *Selection `protobuf:"bytes,210,opt,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2308,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2321,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -2152,6 +2366,208 @@ func (x *HistoryRequest) GetIndex() uint64 {
 	return 0
 }
 
+func (x *HistoryRequest) GetOnly() *Selection {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+// Selection picks the ends of one tenant's runs, or of everyone's, that have any of some traits.
+type Selection struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Traits []Selection_Trait      `protobuf:"varint,2,rep,packed,name=traits,proto3,enum=branchyard.cluster.Selection_Trait" json:"traits,omitempty"`
+	// Also every end that is stamped before this time.
+	BeforeUnixNs  *int64 `protobuf:"varint,3,opt,name=before_unix_ns,json=beforeUnixNs,proto3,oneof" json:"before_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Selection) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Selection) GetTraits() []Selection_Trait {
+	if x != nil {
+		return x.Traits
+	}
+	return nil
+}
+
+func (x *Selection) GetBeforeUnixNs() int64 {
+	if x != nil && x.BeforeUnixNs != nil {
+		return *x.BeforeUnixNs
+	}
+	return 0
+}
+
+// BlocksRequest asks in which of a shard's blocks of history some ends may lie.
+type BlocksRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Shard  uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Only   *Selection             `protobuf:"bytes,3,opt,name=only,proto3" json:"only,omitempty"`
+	// The newest block to list.
+	Newest        uint64 `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlocksRequest) Reset() {
+	*x = BlocksRequest{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlocksRequest) ProtoMessage() {}
+
+func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
+func (*BlocksRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *BlocksRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *BlocksRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BlocksRequest) GetOnly() *Selection {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+func (x *BlocksRequest) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+type BlocksReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first. Those that are left out have no such end.
+	Blocks []uint64 `protobuf:"varint,1,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
+	// The list was cut short.
+	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// The block in which the kept history starts.
+	Oldest        uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlocksReply) Reset() {
+	*x = BlocksReply{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlocksReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlocksReply) ProtoMessage() {}
+
+func (x *BlocksReply) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlocksReply.ProtoReflect.Descriptor instead.
+func (*BlocksReply) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *BlocksReply) GetBlocks() []uint64 {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *BlocksReply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *BlocksReply) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 type HistoryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ends          []*End                 `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
@@ -2162,7 +2578,7 @@ type HistoryReply struct {
 
 func (x *HistoryReply) Reset() {
 	*x = HistoryReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2590,7 @@ func (x *HistoryReply) String() string {
 func (*HistoryReply) ProtoMessage() {}
 
 func (x *HistoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2603,7 @@ func (x *HistoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
 func (*HistoryReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HistoryReply) GetEnds() []*End {
@@ -2217,7 +2633,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2645,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2658,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChunkRequest) GetTenant() string {
@@ -2287,7 +2703,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2715,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2728,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Piece) GetShard() uint32 {
@@ -2363,7 +2779,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2791,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2804,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StageRequest) GetTenant() string {
@@ -2421,7 +2837,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2849,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2862,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StageReply) GetIncarnation() uint64 {
@@ -2466,7 +2882,7 @@ type Pieces struct {
 
 func (x *Pieces) Reset() {
 	*x = Pieces{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2894,7 @@ func (x *Pieces) String() string {
 func (*Pieces) ProtoMessage() {}
 
 func (x *Pieces) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2907,7 @@ func (x *Pieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pieces.ProtoReflect.Descriptor instead.
 func (*Pieces) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Pieces) GetPieces() []*Piece {
@@ -2515,14 +2931,16 @@ type ShardState struct {
 	// As in the last Batch applied.
 	Stamp uint64 `protobuf:"fixed64,15,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The last few leaders' terms that it has applied, oldest first.
-	Terms         []*StampedTerm `protobuf:"bytes,20,rep,name=terms,proto3" json:"terms,omitempty"`
+	Terms []*StampedTerm `protobuf:"bytes,20,rep,name=terms,proto3" json:"terms,omitempty"`
+	// If set, the replica was copied as it stood at this version, and has yet to get what came before.
+	WholeFrom     uint64 `protobuf:"varint,210,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2952,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2965,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardState) GetShard() uint32 {
@@ -2606,6 +3024,13 @@ func (x *ShardState) GetTerms() []*StampedTerm {
 	return nil
 }
 
+func (x *ShardState) GetWholeFrom() uint64 {
+	if x != nil {
+		return x.WholeFrom
+	}
+	return 0
+}
+
 // StampedTerm says that each batch from an index on, up to the next term's, has its own index plus start as its stamp.
 type StampedTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2618,7 +3043,7 @@ type StampedTerm struct {
 
 func (x *StampedTerm) Reset() {
 	*x = StampedTerm{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +3055,7 @@ func (x *StampedTerm) String() string {
 func (*StampedTerm) ProtoMessage() {}
 
 func (x *StampedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +3068,7 @@ func (x *StampedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampedTerm.ProtoReflect.Descriptor instead.
 func (*StampedTerm) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StampedTerm) GetIndex() uint64 {
@@ -2677,7 +3102,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +3114,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +3127,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StoreState) GetFormat() uint32 {
@@ -2753,14 +3178,18 @@ type CopyRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Page  []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	// An index of the log up to which the asker has rows.
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// If set, leave out the rows that no read of this version or a later one needs. Zero means the peer's version.
+	CurrentAt *uint64 `protobuf:"varint,210,opt,name=current_at,json=currentAt,proto3,oneof" json:"current_at,omitempty"`
+	// Only the tables from which such a copy leaves rows out.
+	Past          bool `protobuf:"varint,211,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +3201,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +3214,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CopyRequest) GetShard() uint32 {
@@ -2809,6 +3238,20 @@ func (x *CopyRequest) GetIndex() uint64 {
 	return 0
 }
 
+func (x *CopyRequest) GetCurrentAt() uint64 {
+	if x != nil && x.CurrentAt != nil {
+		return *x.CurrentAt
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetPast() bool {
+	if x != nil {
+		return x.Past
+	}
+	return false
+}
+
 type CopyReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term of the request's index, if the peer knows it.
@@ -2828,7 +3271,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +3283,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3296,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CopyReply) GetTerm() *StampedTerm {
@@ -2908,18 +3351,20 @@ func (x *CopyReply) GetRest() float32 {
 // AuditRequest reads one page of what a replica holds of a shard: how everything stood at base, and every
 // change from then up to version. The replica reads each body from its disk to answer.
 type AuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Base          uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Page          []byte                 `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Base    uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Page    []byte                 `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// If set, only the changes, at a cost that depends on nothing older.
+	Recent        *AuditRequest_Recent `protobuf:"bytes,210,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3376,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3389,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AuditRequest) GetShard() uint32 {
@@ -2975,6 +3420,13 @@ func (x *AuditRequest) GetPage() []byte {
 	return nil
 }
 
+func (x *AuditRequest) GetRecent() *AuditRequest_Recent {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
 type AuditReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          []*AuditRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
@@ -2985,7 +3437,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3449,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[38]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3462,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AuditReply) GetRows() []*AuditRow {
@@ -3047,7 +3499,7 @@ type AuditRow struct {
 
 func (x *AuditRow) Reset() {
 	*x = AuditRow{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3511,7 @@ func (x *AuditRow) String() string {
 func (*AuditRow) ProtoMessage() {}
 
 func (x *AuditRow) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[39]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3524,7 @@ func (x *AuditRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRow.ProtoReflect.Descriptor instead.
 func (*AuditRow) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AuditRow) GetKind() AuditRow_Kind {
@@ -3134,7 +3586,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3598,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[40]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3611,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StateRequest) GetShard() uint32 {
@@ -3180,7 +3632,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[41]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3644,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[41]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3657,7 @@ func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsReply_Change.ProtoReflect.Descriptor instead.
 func (*VersionsReply_Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *VersionsReply_Change) GetEntry() *Entry {
@@ -3218,6 +3670,60 @@ func (x *VersionsReply_Change) GetEntry() *Entry {
 func (x *VersionsReply_Change) GetEdit() *Edit {
 	if x != nil {
 		return x.Edit
+	}
+	return nil
+}
+
+type AuditRequest_Recent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The earliest head at which any of them was logged. Only an import's chunks make that less than base.
+	LoggedAt uint64 `protobuf:"varint,1,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
+	// If there are any, asks for just the receipts of these runs, which are sorted. Otherwise no receipt is read.
+	Runs          []string `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRequest_Recent) Reset() {
+	*x = AuditRequest_Recent{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest_Recent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest_Recent) ProtoMessage() {}
+
+func (x *AuditRequest_Recent) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest_Recent.ProtoReflect.Descriptor instead.
+func (*AuditRequest_Recent) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{42, 0}
+}
+
+func (x *AuditRequest_Recent) GetLoggedAt() uint64 {
+	if x != nil {
+		return x.LoggedAt
+	}
+	return 0
+}
+
+func (x *AuditRequest_Recent) GetRuns() []string {
+	if x != nil {
+		return x.Runs
 	}
 	return nil
 }
@@ -3244,7 +3750,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\fOUT_OF_TOUCH\x10\x02\"7\n" +
 	"\tFeedEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batch\"\xeb\x03\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batch\"\x9a\x04\n" +
 	"\x05Entry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.branchyard.cluster.Entry.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3261,7 +3767,8 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x06oldest\x18\v \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04next\x18\f \x01(\x04R\x04next\x12\x12\n" +
 	"\x04name\x18\r \x01(\tR\x04name\x12)\n" +
-	"\x03age\x18\x1e \x01(\v2\x17.branchyard.cluster.AgeR\x03age\"D\n" +
+	"\x03age\x18\x1e \x01(\v2\x17.branchyard.cluster.AgeR\x03age\x12-\n" +
+	"\x12stands_for_removed\x18\xc8\x01 \x01(\bR\x10standsForRemoved\"D\n" +
 	"\x04Kind\x12\v\n" +
 	"\aMISSING\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +
@@ -3283,7 +3790,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\vPathChanges\x12\x18\n" +
 	"\athrough\x18\x01 \x03(\x04R\athrough\x12\x12\n" +
 	"\x04gaps\x18\x02 \x03(\rR\x04gaps\x12\x12\n" +
-	"\x04tags\x18\x03 \x03(\aR\x04tags\"\xa1\x02\n" +
+	"\x04tags\x18\x03 \x03(\aR\x04tags\"\xb7\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -3293,12 +3800,18 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04page\x18\x06 \x01(\fR\x04page\x12\x18\n" +
 	"\acontent\x18\a \x01(\bR\acontent\x12\x14\n" +
 	"\x05after\x18\b \x01(\tR\x05after\x12\x18\n" +
-	"\aremoved\x18\t \x01(\bR\aremoved\x12#\n" +
-	"\rchanges_after\x18\x14 \x03(\x04R\fchangesAfter\"\x98\x01\n" +
+	"\aremoved\x18\t \x01(\bR\aremoved\x12\x14\n" +
+	"\x05known\x18\n" +
+	" \x01(\x04R\x05known\x12#\n" +
+	"\rchanges_after\x18\x14 \x03(\x04R\fchangesAfter\"\xd0\x01\n" +
 	"\tListReply\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.branchyard.cluster.EntryR\aentries\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x129\n" +
-	"\achanges\x18\x14 \x01(\v2\x1f.branchyard.cluster.PathChangesR\achanges\"\x9d\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x126\n" +
+	"\x05patch\x18\x03 \x01(\v2 .branchyard.cluster.ListingPatchR\x05patch\x129\n" +
+	"\achanges\x18\x14 \x01(\v2\x1f.branchyard.cluster.PathChangesR\achanges\"Y\n" +
+	"\fListingPatch\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x123\n" +
+	"\aentries\x18\x02 \x03(\v2\x19.branchyard.cluster.EntryR\aentries\"\x9d\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -3309,7 +3822,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04hits\x18\x01 \x03(\fR\x04hits\x123\n" +
 	"\auntried\x18\x02 \x03(\v2\x19.branchyard.cluster.EntryR\auntried\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12\x17\n" +
-	"\awork_us\x18\x04 \x01(\x04R\x06workUs\"\xd9\x01\n" +
+	"\awork_us\x18\x04 \x01(\x04R\x06workUs\"\xeb\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -3318,9 +3831,14 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\v2\x18.branchyard.cluster.BodyR\x04body\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\a \x01(\rR\x06length\x12\x10\n" +
-	"\x03run\x18\b \x01(\tR\x03run\"\x1f\n" +
+	"\x03run\x18\b \x01(\tR\x03run\x12\x10\n" +
+	"\x03key\x18\t \x01(\tR\x03key\"V\n" +
 	"\tReadReply\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x99\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
+	"\aexcerpt\x18\x02 \x01(\v2\x1b.branchyard.cluster.ExcerptR\aexcerpt\"7\n" +
+	"\aExcerpt\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12\x18\n" +
+	"\askipped\x18\x02 \x01(\x04R\askipped\"\x99\x01\n" +
 	"\x0fVersionsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -3376,14 +3894,38 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x05first\x18\x06 \x01(\tR\x05first\"3\n" +
 	"\tKeptReply\x12\x12\n" +
 	"\x04runs\x18\x01 \x03(\tR\x04runs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x9e\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xd2\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\fR\x04page\x12 \n" +
 	"\vuncommitted\x18\x05 \x01(\bR\vuncommitted\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"X\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x122\n" +
+	"\x04only\x18\xd2\x01 \x01(\v2\x1d.branchyard.cluster.SelectionR\x04only\"\xeb\x01\n" +
+	"\tSelection\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12;\n" +
+	"\x06traits\x18\x02 \x03(\x0e2#.branchyard.cluster.Selection.TraitR\x06traits\x12)\n" +
+	"\x0ebefore_unix_ns\x18\x03 \x01(\x03H\x00R\fbeforeUnixNs\x88\x01\x01\"K\n" +
+	"\x05Trait\x12\r\n" +
+	"\tCOMMITTED\x10\x00\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x01\x12\n" +
+	"\n" +
+	"\x06KILLED\x10\x02\x12\v\n" +
+	"\aDRY_RUN\x10\x03\x12\x0e\n" +
+	"\n" +
+	"CONFLICTED\x10\x04B\x11\n" +
+	"\x0f_before_unix_ns\"\x88\x01\n" +
+	"\rBlocksRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
+	"\x04only\x18\x03 \x01(\v2\x1d.branchyard.cluster.SelectionR\x04only\x12\x16\n" +
+	"\x06newest\x18\x04 \x01(\x04R\x06newest\"Q\n" +
+	"\vBlocksReply\x12\x16\n" +
+	"\x06blocks\x18\x01 \x03(\x04R\x06blocks\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"X\n" +
 	"\fHistoryReply\x12+\n" +
 	"\x04ends\x18\x01 \x03(\v2\x17.branchyard.cluster.EndR\x04ends\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"p\n" +
@@ -3406,7 +3948,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"StageReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\";\n" +
 	"\x06Pieces\x121\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\"\x85\x02\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\"\xa5\x02\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -3416,7 +3958,9 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x12oldest_live_serial\x18\x05 \x01(\x04R\x10oldestLiveSerial\x12\x1c\n" +
 	"\tcollected\x18\x06 \x01(\x04R\tcollected\x12\x14\n" +
 	"\x05stamp\x18\x0f \x01(\x06R\x05stamp\x125\n" +
-	"\x05terms\x18\x14 \x03(\v2\x1f.branchyard.cluster.StampedTermR\x05terms\"9\n" +
+	"\x05terms\x18\x14 \x03(\v2\x1f.branchyard.cluster.StampedTermR\x05terms\x12\x1e\n" +
+	"\n" +
+	"whole_from\x18\xd2\x01 \x01(\x04R\twholeFrom\"9\n" +
 	"\vStampedTerm\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\"\xe7\x01\n" +
@@ -3428,11 +3972,15 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x1e.branchyard.cluster.ShardStateR\x06shards\x12'\n" +
 	"\x0findexed_segment\x18\x04 \x01(\rR\x0eindexedSegment\x12%\n" +
 	"\x0eindexed_offset\x18\x05 \x01(\rR\rindexedOffset\x12\x18\n" +
-	"\adamaged\x18\x06 \x01(\bR\adamaged\"M\n" +
+	"\adamaged\x18\x06 \x01(\bR\adamaged\"\x96\x01\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x86\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12#\n" +
+	"\n" +
+	"current_at\x18\xd2\x01 \x01(\x04H\x00R\tcurrentAt\x88\x01\x01\x12\x13\n" +
+	"\x04past\x18\xd3\x01 \x01(\bR\x04pastB\r\n" +
+	"\v_current_at\"\x86\x02\n" +
 	"\tCopyReply\x123\n" +
 	"\x04term\x18\n" +
 	" \x01(\v2\x1f.branchyard.cluster.StampedTermR\x04term\x124\n" +
@@ -3441,12 +3989,16 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x121\n" +
 	"\x06pieces\x18\x04 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\x12\x1b\n" +
 	"\tnext_page\x18\x05 \x01(\fR\bnextPage\x12\x12\n" +
-	"\x04rest\x18\x06 \x01(\x02R\x04rest\"f\n" +
+	"\x04rest\x18\x06 \x01(\x02R\x04rest\"\xe3\x01\n" +
 	"\fAuditRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\fR\x04page\"[\n" +
+	"\x04page\x18\x04 \x01(\fR\x04page\x12@\n" +
+	"\x06recent\x18\xd2\x01 \x01(\v2'.branchyard.cluster.AuditRequest.RecentR\x06recent\x1a9\n" +
+	"\x06Recent\x12\x1b\n" +
+	"\tlogged_at\x18\x01 \x01(\x04R\bloggedAt\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\tR\x04runs\"[\n" +
 	"\n" +
 	"AuditReply\x120\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1c.branchyard.cluster.AuditRowR\x04rows\x12\x1b\n" +
@@ -3488,95 +4040,109 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_store_proto_rawDescData
 }
 
-var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
 	(Entry_Kind)(0),              // 2: branchyard.cluster.Entry.Kind
-	(AuditRow_Kind)(0),           // 3: branchyard.cluster.AuditRow.Kind
-	(*FeedRequest)(nil),          // 4: branchyard.cluster.FeedRequest
-	(*FeedReply)(nil),            // 5: branchyard.cluster.FeedReply
-	(*FeedEntry)(nil),            // 6: branchyard.cluster.FeedEntry
-	(*Entry)(nil),                // 7: branchyard.cluster.Entry
-	(*LookupRequest)(nil),        // 8: branchyard.cluster.LookupRequest
-	(*LookupReply)(nil),          // 9: branchyard.cluster.LookupReply
-	(*PathChanges)(nil),          // 10: branchyard.cluster.PathChanges
-	(*ListRequest)(nil),          // 11: branchyard.cluster.ListRequest
-	(*ListReply)(nil),            // 12: branchyard.cluster.ListReply
-	(*ScanRequest)(nil),          // 13: branchyard.cluster.ScanRequest
-	(*ScanReply)(nil),            // 14: branchyard.cluster.ScanReply
-	(*ReadRequest)(nil),          // 15: branchyard.cluster.ReadRequest
-	(*ReadReply)(nil),            // 16: branchyard.cluster.ReadReply
-	(*VersionsRequest)(nil),      // 17: branchyard.cluster.VersionsRequest
-	(*VersionsReply)(nil),        // 18: branchyard.cluster.VersionsReply
-	(*EditsRequest)(nil),         // 19: branchyard.cluster.EditsRequest
-	(*EditsReply)(nil),           // 20: branchyard.cluster.EditsReply
-	(*MessagesRequest)(nil),      // 21: branchyard.cluster.MessagesRequest
-	(*MessagesReply)(nil),        // 22: branchyard.cluster.MessagesReply
-	(*ReceiptRequest)(nil),       // 23: branchyard.cluster.ReceiptRequest
-	(*ReceiptReply)(nil),         // 24: branchyard.cluster.ReceiptReply
-	(*EndedRequest)(nil),         // 25: branchyard.cluster.EndedRequest
-	(*EndedReply)(nil),           // 26: branchyard.cluster.EndedReply
-	(*KeptRequest)(nil),          // 27: branchyard.cluster.KeptRequest
-	(*KeptReply)(nil),            // 28: branchyard.cluster.KeptReply
-	(*HistoryRequest)(nil),       // 29: branchyard.cluster.HistoryRequest
-	(*HistoryReply)(nil),         // 30: branchyard.cluster.HistoryReply
-	(*ChunkRequest)(nil),         // 31: branchyard.cluster.ChunkRequest
-	(*Piece)(nil),                // 32: branchyard.cluster.Piece
-	(*StageRequest)(nil),         // 33: branchyard.cluster.StageRequest
-	(*StageReply)(nil),           // 34: branchyard.cluster.StageReply
-	(*Pieces)(nil),               // 35: branchyard.cluster.Pieces
-	(*ShardState)(nil),           // 36: branchyard.cluster.ShardState
-	(*StampedTerm)(nil),          // 37: branchyard.cluster.StampedTerm
-	(*StoreState)(nil),           // 38: branchyard.cluster.StoreState
-	(*CopyRequest)(nil),          // 39: branchyard.cluster.CopyRequest
-	(*CopyReply)(nil),            // 40: branchyard.cluster.CopyReply
-	(*AuditRequest)(nil),         // 41: branchyard.cluster.AuditRequest
-	(*AuditReply)(nil),           // 42: branchyard.cluster.AuditReply
-	(*AuditRow)(nil),             // 43: branchyard.cluster.AuditRow
-	(*StateRequest)(nil),         // 44: branchyard.cluster.StateRequest
-	(*VersionsReply_Change)(nil), // 45: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 46: branchyard.cluster.Body
-	(*Age)(nil),                  // 47: branchyard.cluster.Age
-	(*Search)(nil),               // 48: branchyard.cluster.Search
-	(*End)(nil),                  // 49: branchyard.cluster.End
-	(*Edit)(nil),                 // 50: branchyard.cluster.Edit
+	(Selection_Trait)(0),         // 3: branchyard.cluster.Selection.Trait
+	(AuditRow_Kind)(0),           // 4: branchyard.cluster.AuditRow.Kind
+	(*FeedRequest)(nil),          // 5: branchyard.cluster.FeedRequest
+	(*FeedReply)(nil),            // 6: branchyard.cluster.FeedReply
+	(*FeedEntry)(nil),            // 7: branchyard.cluster.FeedEntry
+	(*Entry)(nil),                // 8: branchyard.cluster.Entry
+	(*LookupRequest)(nil),        // 9: branchyard.cluster.LookupRequest
+	(*LookupReply)(nil),          // 10: branchyard.cluster.LookupReply
+	(*PathChanges)(nil),          // 11: branchyard.cluster.PathChanges
+	(*ListRequest)(nil),          // 12: branchyard.cluster.ListRequest
+	(*ListReply)(nil),            // 13: branchyard.cluster.ListReply
+	(*ListingPatch)(nil),         // 14: branchyard.cluster.ListingPatch
+	(*ScanRequest)(nil),          // 15: branchyard.cluster.ScanRequest
+	(*ScanReply)(nil),            // 16: branchyard.cluster.ScanReply
+	(*ReadRequest)(nil),          // 17: branchyard.cluster.ReadRequest
+	(*ReadReply)(nil),            // 18: branchyard.cluster.ReadReply
+	(*Excerpt)(nil),              // 19: branchyard.cluster.Excerpt
+	(*VersionsRequest)(nil),      // 20: branchyard.cluster.VersionsRequest
+	(*VersionsReply)(nil),        // 21: branchyard.cluster.VersionsReply
+	(*EditsRequest)(nil),         // 22: branchyard.cluster.EditsRequest
+	(*EditsReply)(nil),           // 23: branchyard.cluster.EditsReply
+	(*MessagesRequest)(nil),      // 24: branchyard.cluster.MessagesRequest
+	(*MessagesReply)(nil),        // 25: branchyard.cluster.MessagesReply
+	(*ReceiptRequest)(nil),       // 26: branchyard.cluster.ReceiptRequest
+	(*ReceiptReply)(nil),         // 27: branchyard.cluster.ReceiptReply
+	(*EndedRequest)(nil),         // 28: branchyard.cluster.EndedRequest
+	(*EndedReply)(nil),           // 29: branchyard.cluster.EndedReply
+	(*KeptRequest)(nil),          // 30: branchyard.cluster.KeptRequest
+	(*KeptReply)(nil),            // 31: branchyard.cluster.KeptReply
+	(*HistoryRequest)(nil),       // 32: branchyard.cluster.HistoryRequest
+	(*Selection)(nil),            // 33: branchyard.cluster.Selection
+	(*BlocksRequest)(nil),        // 34: branchyard.cluster.BlocksRequest
+	(*BlocksReply)(nil),          // 35: branchyard.cluster.BlocksReply
+	(*HistoryReply)(nil),         // 36: branchyard.cluster.HistoryReply
+	(*ChunkRequest)(nil),         // 37: branchyard.cluster.ChunkRequest
+	(*Piece)(nil),                // 38: branchyard.cluster.Piece
+	(*StageRequest)(nil),         // 39: branchyard.cluster.StageRequest
+	(*StageReply)(nil),           // 40: branchyard.cluster.StageReply
+	(*Pieces)(nil),               // 41: branchyard.cluster.Pieces
+	(*ShardState)(nil),           // 42: branchyard.cluster.ShardState
+	(*StampedTerm)(nil),          // 43: branchyard.cluster.StampedTerm
+	(*StoreState)(nil),           // 44: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 45: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 46: branchyard.cluster.CopyReply
+	(*AuditRequest)(nil),         // 47: branchyard.cluster.AuditRequest
+	(*AuditReply)(nil),           // 48: branchyard.cluster.AuditReply
+	(*AuditRow)(nil),             // 49: branchyard.cluster.AuditRow
+	(*StateRequest)(nil),         // 50: branchyard.cluster.StateRequest
+	(*VersionsReply_Change)(nil), // 51: branchyard.cluster.VersionsReply.Change
+	(*AuditRequest_Recent)(nil),  // 52: branchyard.cluster.AuditRequest.Recent
+	(*Body)(nil),                 // 53: branchyard.cluster.Body
+	(*Age)(nil),                  // 54: branchyard.cluster.Age
+	(*Search)(nil),               // 55: branchyard.cluster.Search
+	(*End)(nil),                  // 56: branchyard.cluster.End
+	(*Edit)(nil),                 // 57: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
-	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
+	7,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	46, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
-	47, // 4: branchyard.cluster.Entry.age:type_name -> branchyard.cluster.Age
+	53, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	54, // 4: branchyard.cluster.Entry.age:type_name -> branchyard.cluster.Age
 	0,  // 5: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
-	10, // 6: branchyard.cluster.LookupReply.changes:type_name -> branchyard.cluster.PathChanges
+	11, // 6: branchyard.cluster.LookupReply.changes:type_name -> branchyard.cluster.PathChanges
 	0,  // 7: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
-	7,  // 8: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
-	10, // 9: branchyard.cluster.ListReply.changes:type_name -> branchyard.cluster.PathChanges
-	48, // 10: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
-	7,  // 11: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
-	46, // 12: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	45, // 13: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	49, // 14: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	49, // 15: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
-	32, // 16: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
-	32, // 17: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	37, // 18: branchyard.cluster.ShardState.terms:type_name -> branchyard.cluster.StampedTerm
-	36, // 19: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	37, // 20: branchyard.cluster.CopyReply.term:type_name -> branchyard.cluster.StampedTerm
-	36, // 21: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	32, // 22: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	43, // 23: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
-	3,  // 24: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
-	7,  // 25: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
-	7,  // 26: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	50, // 27: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 8: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
+	14, // 9: branchyard.cluster.ListReply.patch:type_name -> branchyard.cluster.ListingPatch
+	11, // 10: branchyard.cluster.ListReply.changes:type_name -> branchyard.cluster.PathChanges
+	8,  // 11: branchyard.cluster.ListingPatch.entries:type_name -> branchyard.cluster.Entry
+	55, // 12: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
+	8,  // 13: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
+	53, // 14: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	19, // 15: branchyard.cluster.ReadReply.excerpt:type_name -> branchyard.cluster.Excerpt
+	51, // 16: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	56, // 17: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	33, // 18: branchyard.cluster.HistoryRequest.only:type_name -> branchyard.cluster.Selection
+	3,  // 19: branchyard.cluster.Selection.traits:type_name -> branchyard.cluster.Selection.Trait
+	33, // 20: branchyard.cluster.BlocksRequest.only:type_name -> branchyard.cluster.Selection
+	56, // 21: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	38, // 22: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
+	38, // 23: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
+	43, // 24: branchyard.cluster.ShardState.terms:type_name -> branchyard.cluster.StampedTerm
+	42, // 25: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	43, // 26: branchyard.cluster.CopyReply.term:type_name -> branchyard.cluster.StampedTerm
+	42, // 27: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	38, // 28: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	52, // 29: branchyard.cluster.AuditRequest.recent:type_name -> branchyard.cluster.AuditRequest.Recent
+	49, // 30: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	4,  // 31: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
+	8,  // 32: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
+	8,  // 33: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	57, // 34: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
@@ -3587,13 +4153,15 @@ func file_branchyard_cluster_store_proto_init() {
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_edit_proto_init()
 	file_branchyard_cluster_search_proto_init()
+	file_branchyard_cluster_store_proto_msgTypes[28].OneofWrappers = []any{}
+	file_branchyard_cluster_store_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   42,
+			NumEnums:      5,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

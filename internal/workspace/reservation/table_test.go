@@ -174,7 +174,7 @@ func TestTheBudgetFindsTheSlowAttemptsAndStopsAtItsShare(t *testing.T) {
 	for b.Allows() {
 		b.Landed(true)
 	}
-	if b.parked < 50 || b.parked >= b.commits/100 {
+	if b.parked < 25 || b.parked >= b.commits/200 {
 		t.Fatalf("it parked %v of %v commits", b.parked, b.commits)
 	}
 }

@@ -22,14 +22,20 @@ const shortestLine = 8
 // script. It cannot stop an agent that encodes a secret before printing it.
 type Set [][]byte
 
-// Of returns a tenant's secrets.
+// Of returns a tenant's secrets, with its hidden keys.
 func Of(tenant *api.Tenant) (values Set) {
+	add := func(value string) {
+		for _, form := range forms(value) {
+			values = append(values, []byte(form))
+		}
+	}
 	for _, pair := range tenant.GetSecrets() {
 		if _, value, _ := strings.Cut(pair, "="); value != "" {
-			for _, form := range forms(value) {
-				values = append(values, []byte(form))
-			}
+			add(value)
 		}
+	}
+	for _, key := range tenant.GetHiddenKeys() {
+		add(key.Value)
 	}
 	slices.SortStableFunc(values, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
 	return values

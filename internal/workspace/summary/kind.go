@@ -2,6 +2,8 @@ package summary
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
@@ -78,6 +80,17 @@ func does(summary string) string {
 		}
 	}
 	return command
+}
+
+// Abridge returns as much of a summary as gives its kind.
+func Abridge(summary string) string {
+	switch verb := does(summary); {
+	case verb == command:
+		return "…"
+	case slices.Contains(slices.Collect(maps.Values(effectVerbs)), verb):
+		return verb + " …"
+	}
+	return summary
 }
 
 var effectVerbs = func() map[api.Effect_Kind]string {

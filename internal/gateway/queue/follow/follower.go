@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (
-	// roundGap is the rest after a round that was not full.
+	// After a round that was not full, the next is on a beat of roundGap, so that all tenants' calls travel together.
 	roundGap = 100 * time.Millisecond
 	// patience is how long rounds may fail. Another gateway takes over a queue within it.
 	patience = 20 * time.Second
@@ -77,7 +78,7 @@ func (f *Follower) follow() {
 		full := err == nil && max(len(round.Runs), len(reply.GetLeft())) == perRound
 		round = f.take(round, reply, err, time.Since(answered) > patience)
 		if !full {
-			time.Sleep(roundGap)
+			time.Sleep(tasks.Runtime{}.ToMultiple(roundGap))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"iter"
 	"maps"
 	"math/big"
 	"os"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -22,6 +25,8 @@ type state struct {
 	counters  map[string]*big.Int
 	mailboxes map[string][][]byte
 	values    map[valueName]*pb.Entry
+	// others has the directories, and the paths that have been removed.
+	others map[string]*pb.Entry
 }
 
 type valueName struct {
@@ -30,15 +35,19 @@ type valueName struct {
 }
 
 func newState() *state {
-	return &state{map[string]*pb.Entry{}, map[string]*pb.Entry{}, map[string]*big.Int{}, map[string][][]byte{}, map[valueName]*pb.Entry{}}
+	return &state{map[string]*pb.Entry{}, map[string]*pb.Entry{}, map[string]*big.Int{}, map[string][][]byte{}, map[valueName]*pb.Entry{}, map[string]*pb.Entry{}}
 }
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.files), maps.Clone(s.context), maps.Clone(s.counters), maps.Clone(s.mailboxes), maps.Clone(s.values)}
+	return &state{maps.Clone(s.files), maps.Clone(s.context), maps.Clone(s.counters), maps.Clone(s.mailboxes), maps.Clone(s.values), maps.Clone(s.others)}
 }
 
 func (s *state) put(path string, mode uint32, mtimeNs int64, content []byte, version uint64) {
 	sum := sha256.Sum256(content)
+	delete(s.others, path)
+	for dir := keys.Parent(path); dir != "" && s.others[dir].GetKind() != pb.Entry_DIRECTORY; dir = keys.Parent(dir) {
+		s.others[dir] = &pb.Entry{Kind: pb.Entry_DIRECTORY, Version: version}
+	}
 	s.files[path] = &pb.Entry{
 		Kind: pb.Entry_FILE, Version: version, BaseVersion: version, Mode: mode, MtimeNs: mtimeNs,
 		Size: uint64(len(content)), Content: content, HasContent: len(content) < 1<<10,
@@ -65,6 +74,9 @@ func (s *state) apply(m *pb.Mutation, version uint64) error {
 			return os.ErrNotExist
 		}
 		delete(s.files, m.Key)
+		for path := m.Key; path != "" && !s.isDir(path); path = keys.Parent(path) {
+			s.others[path] = &pb.Entry{Version: version}
+		}
 	case pb.Mutation_PUT_CONTEXT:
 		s.touch(pb.Space_CONTEXT, m.Key, version)
 		s.context[m.Key] = &pb.Entry{Name: m.Key, Version: version, Size: uint64(len(m.Value)), Content: m.Value}
@@ -132,6 +144,19 @@ func (s *state) List(_ context.Context, dir string, _ bool) ([]*pb.Entry, error)
 	return slices.SortedFunc(maps.Values(byName), func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
+func (s *state) EntriesEver(_ context.Context, dir string) iter.Seq2[*pb.Entry, error] {
+	return func(yield func(*pb.Entry, error) bool) {
+		all := maps.Clone(s.others)
+		maps.Copy(all, s.files)
+		for _, path := range slices.Sorted(maps.Keys(all)) {
+			e := all[path].CloneVT()
+			if e.Name = path[strings.LastIndexByte(path, '/')+1:]; keys.Parent(path) == dir && !yield(e, nil) {
+				return
+			}
+		}
+	}
+}
+
 // HasRange, Cached and CachedList act as a cold worker does.
 func (s *state) HasRange(*pb.Entry, int64, int) bool   { return false }
 func (s *state) Cached(string, bool) *pb.Entry         { return nil }
@@ -160,6 +185,11 @@ func (s *state) contentOf(path string, file *pb.Entry) []byte {
 
 func (s *state) Rope(_ context.Context, path string, file *pb.Entry) (rope.Rope, error) {
 	return rope.New(s.contentOf(path, file)), nil
+}
+
+// Excerpt acts as if every file were large and hot.
+func (s *state) Excerpt(_ context.Context, path string, file *pb.Entry, key string) (*pb.Excerpt, error) {
+	return merge.ExcerptOf(rope.New(s.contentOf(path, file)), key), nil
 }
 
 func (s *state) ContextGet(_ context.Context, key string) ([]byte, bool, error) {

@@ -1,5 +1,5 @@
 // Package agentserver serves the agent protocol: typed calls on a branch, from an untrusted program.
-// docs/agents.md describes the protocol, and package agent is its client.
+// Package agent describes the protocol, and is its client.
 package agentserver
 
 import (
@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/gotool"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 )
@@ -27,6 +28,7 @@ type Branch interface {
 	agent.Calls
 	agent.Repairer
 	agent.Deliverer
+	agent.Mender
 	// LastDelivery is agent.Client's.
 	LastDelivery() (agent.Delivery, error)
 	// AppendLines is agent.Client's.
@@ -52,7 +54,9 @@ type Server struct {
 	Receiving func() (done func())
 	// Refused, unless nil, hears of each error that a call is answered with.
 	Refused func(error)
-	pauser  freeze.Pauser
+	// Tools, unless nil, takes over each connection of package gotool's, with the rest of its first request.
+	Tools  func(request [][]byte, in *bufio.Reader, out io.Writer)
+	pauser freeze.Pauser
 	// One large request or reply is in memory at a time, however many connections there are.
 	large sync.Mutex
 
@@ -90,6 +94,11 @@ func (s *Server) Serve(connection io.ReadWriter) {
 			_ = send(connection, s.refuse(err))
 		}
 		if err != nil {
+			return
+		}
+		if s.Tools != nil && string(request[0]) == gotool.Verb {
+			meter.isOff = true
+			s.Tools(request[1:], reader, connection)
 			return
 		}
 		if string(request[0]) != snapshotVerb {
@@ -189,6 +198,8 @@ type meter struct {
 	holds bool
 	share memorypool.Share
 	taken int
+	// isOff is set for a connection that carries files, which are not held in memory.
+	isOff bool
 }
 
 const largeFrame = 1 << 20
@@ -218,7 +229,9 @@ func (m *meter) cover(bytes int) error {
 }
 
 func (m *meter) Read(p []byte) (int, error) {
-	if m.read > largeFrame {
+	if m.isOff {
+		return m.Reader.Read(p)
+	} else if m.read > largeFrame {
 		m.lock()
 		if err := m.cover(m.read); err != nil {
 			return 0, err

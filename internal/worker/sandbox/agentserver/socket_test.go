@@ -40,6 +40,11 @@ func (l losing) DeliverRefresh() (agent.Delivery, error) {
 	return agent.Delivery{Stale: stale, Serial: 2}, err
 }
 
+func (l losing) DeliverSubmitOrMend() (*agent.FailedCheck, agent.Delivery, error) {
+	delivery, err := l.DeliverRefresh()
+	return nil, delivery, err
+}
+
 func (losing) Refresh() ([]agent.Stale, error) {
 	return []agent.Stale{{Path: "n", Version: 7, Diff: "-5\n+6\n", Dropped: true, OwnDiff: "-5\n+7\n"}, {Path: "d/"}}, nil
 }

@@ -83,6 +83,7 @@ var verbs = map[string]struct {
 
 	"refresh":           {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.DeliverRefresh()) }},
 	"submit_or_refresh": {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.DeliverSubmitOrRefresh()) }},
+	"submit_or_mend":    {0, func(b Branch, _ fields) (fields, error) { return mendFields(b.DeliverSubmitOrMend()) }},
 	"last_refresh":      {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.LastDelivery()) }},
 	acknowledgeVerb: {1, func(b Branch, f fields) (fields, error) {
 		serial, err := parseSerial(f[0])
@@ -146,6 +147,18 @@ func deliveryFields(delivery agent.Delivery, err error) (fields, error) {
 		return append(encodeStale(s), flag(s.Dropped), []byte(s.OwnDiff))
 	})
 	return append(header, records...), err
+}
+
+// mendFields puts five fields about the failed check before a delivery's. They are empty if none failed.
+func mendFields(failed *agent.FailedCheck, delivery agent.Delivery, err error) (fields, error) {
+	refreshed, err := deliveryFields(delivery, err)
+	if failed != nil {
+		about := fields{[]byte(failed.Report()), []byte(failed.Name), []byte(failed.Command), decimal(int64(failed.ExitCode)), []byte(failed.Output)}
+		return append(about, refreshed...), err
+	} else if len(refreshed) == 0 {
+		return nil, err
+	}
+	return append(make(fields, 5), refreshed...), err
 }
 
 func decimal(n int64) []byte { return strconv.AppendInt(nil, n, 10) }

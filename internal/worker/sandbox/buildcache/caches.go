@@ -24,10 +24,11 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
-// The names of Go's build cache and of ccache's in a folder.
+// The names of Go's build cache, of ccache's and of pip's downloads in a folder.
 const (
-	GoBuild = "go-build"
-	Ccache  = "ccache"
+	GoBuild  = "go-build"
+	Ccache   = "ccache"
+	PipFiles = "pip-files"
 )
 
 // temporary holds every folder but the agents' current ones. None of them outlives the worker's process.
@@ -116,22 +117,6 @@ func (c *Caches) Shared(tenant string) (string, error) {
 	path := c.sharedPath(tenant)
 	resetAccess(path)
 	return path, MakeForAgents(path)
-}
-
-// MakePipDownloads adds those of confine.PipDownloads that a shared folder lacks, as after a trim or `pip cache purge`.
-// It may fail, as on a full disk. Pip then does without them.
-func MakePipDownloads(shared string) {
-	top, err := os.OpenRoot(shared)
-	if err != nil {
-		return
-	}
-	defer top.Close()
-	for _, folder := range confine.PipDownloads {
-		if _, err := top.Lstat(folder); err != nil && top.MkdirAll(folder, 0o700) == nil && os.Geteuid() == 0 {
-			_ = top.Lchown(filepath.Dir(folder), confine.NobodyID, confine.NobodyID)
-			_ = top.Lchown(folder, confine.NobodyID, confine.NobodyID)
-		}
-	}
 }
 
 // resetAccess takes back what agents, which own a shared folder, did to its mode and to the modes that new files get in it.

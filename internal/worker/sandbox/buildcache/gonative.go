@@ -37,7 +37,7 @@ const (
 	ownAssembly
 	ownC
 	// noPackage is a test's result, which can rest on anything, or what vet or cgo has said, which can rest on C.
-	// It passes from a set-up step that has run no test and met no ownC.
+	// It passes from a set-up step that has run no test and met no ownC. govet.go has the few that agents share.
 	noPackage
 )
 

@@ -34,7 +34,9 @@ func GoProgramMain(args []string) int {
 		if own != PrivateGoCache { // the agent has chosen another
 			shared = own
 		}
-		err = serveGo(goFolder{dir: own, owner: args[1]}, goFolder{dir: shared, owner: args[2]}, os.Stdin, os.Stdout)
+		dir, _ := os.Getwd() // without it, less is shared
+		asker := goProcess{fmt.Sprint("/proc/", os.Getppid()), dir, os.Getenv("GOROOT"), os.Getenv("GOMODCACHE")}
+		err = serveGo(goFolder{dir: own, owner: args[1]}, goFolder{dir: shared, owner: args[2]}, asker, os.Stdin, os.Stdout)
 		shareGoModules(path.Join(confine.Home, OwnGoModules), confine.Cache) // the go command waits for this
 	}
 	if err != nil {
@@ -64,11 +66,14 @@ type goResponse struct {
 }
 
 // serveGo answers a go command, until its requests end.
-func serveGo(own, shared goFolder, requests io.Reader, responses io.Writer) error {
+func serveGo(own, shared goFolder, asker goProcess, requests io.Reader, responses io.Writer) error {
 	if err := errors.Join(own.open(), shared.open()); err != nil {
 		return err
 	}
-	store := goStore{own, shared}
+	store := goStore{own: &own, shared: &shared, asker: asker}
+	if asker.namesNoLibrary() && asker.usesGosVet(os.Getenv("GOFLAGS")) {
+		store.facts = &goFolder{Cache: shared.Cache, owner: shared.owner + " facts"}
+	}
 	in, out := bufio.NewReaderSize(requests, 64<<10), json.NewEncoder(responses)
 	response := goResponse{KnownCommands: []string{"get", "put", "close"}}
 	for {
@@ -138,12 +143,20 @@ func (f *goFolder) key(action cache.ActionID) cache.ActionID {
 	return sha256.Sum256(append([]byte(f.owner+"\x00"), action[:]...))
 }
 
-// A goStore is one command's view of Go's build cache. Only what keyCoversInputs is shared. The rest is the command's
-// own, and lies in GOCACHE, where `go clean` finds it.
-type goStore struct{ own, shared goFolder }
+// A goStore is one command's view of Go's build cache. Only what keyCoversInputs is shared, and vet's facts about
+// libraries. The rest is the command's own, and lies in GOCACHE, where `go clean` finds it.
+type goStore struct {
+	own, shared *goFolder
+	// facts is nil unless the asker may have those.
+	facts *goFolder
+	asker goProcess
+}
 
 func (s *goStore) get(action cache.ActionID) goResponse {
-	for _, f := range []*goFolder{&s.own, &s.shared} {
+	for _, f := range []*goFolder{s.own, s.shared, s.facts} {
+		if f == nil {
+			continue
+		}
 		if path, entry, err := f.GetFile(f.key(action)); err == nil {
 			return goResponse{OutputID: entry.OutputID[:], Size: entry.Size, Time: &entry.Time, DiskPath: path}
 		}
@@ -152,9 +165,11 @@ func (s *goStore) get(action cache.ActionID) goResponse {
 }
 
 func (s *goStore) put(action cache.ActionID, body []byte) goResponse {
-	f := &s.own
+	f := s.own
 	if keyCoversInputs(body) && s.share(cache.Subkey(action, "stdout")) { // what the compiler printed, which Go repeats
-		f = &s.shared
+		f = s.shared
+	} else if s.facts != nil && kindOfGoEntry(body) == noPackage && s.asker.isStoringLibraryFacts(body) {
+		f = s.facts
 	}
 	output, _, err := f.PutNoVerify(f.key(action), bytes.NewReader(body))
 	if err != nil {

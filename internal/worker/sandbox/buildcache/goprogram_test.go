@@ -25,7 +25,7 @@ func askGo(t *testing.T, dir, owner, root, command string, action cache.ActionID
 	if body != "" {
 		fmt.Fprintf(&in, "%q\n", base64.StdEncoding.EncodeToString([]byte(body)))
 	}
-	if err := serveGo(goFolder{dir: dir, owner: owner}, goFolder{dir: dir, owner: root}, &in, &out); err != nil {
+	if err := serveGo(goFolder{dir: dir, owner: owner}, goFolder{dir: dir, owner: root}, goProcess{}, &in, &out); err != nil {
 		t.Fatal(err)
 	}
 	_, answer, _ := strings.Cut(out.String(), "\n")

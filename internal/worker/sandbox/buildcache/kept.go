@@ -32,12 +32,18 @@ func (c *Caches) Discard(path string) {
 // Measure returns the size of a folder that no program uses, and the most that its tenant may keep in such folders.
 // That is less than its limit on a disk with little room. A limit of 0 means the default.
 func (c *Caches) Measure(path string, limit uint64) (bytes, most int64) {
-	most = boundOf(limit)
+	most = c.Most(limit)
+	return measureFolder(path, most).bytes, most
+}
+
+// Most is the second result of Measure.
+func (c *Caches) Most(limit uint64) int64 {
+	most := boundOf(limit)
 	var disk unix.Statfs_t
 	if unix.Statfs(c.Dir, &disk) == nil {
 		most = min(most, max(heldPerFree*int64(disk.Bavail)*disk.Bsize, smallBytes))
 	}
-	return measureFolder(path, most).bytes, most
+	return most
 }
 
 // Go gives an entry the present time when it uses one that is over an hour old. So after a build, those that still have

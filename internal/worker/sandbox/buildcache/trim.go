@@ -19,8 +19,8 @@ const (
 )
 
 // A part is a file or tree that a trim keeps or drops whole, since a tool may not survive holes in what it has
-// installed, such as half a Go module. The parts of a cache are its top-level entries, except that Go's caches
-// and ccache's are divided into their entries and modules.
+// installed, such as half a Go module. The parts of a cache are its top-level entries, except that Go's caches,
+// pip's and ccache's are divided into their entries and modules.
 type part struct {
 	usage
 	// parts is set for a folder that is divided.
@@ -96,7 +96,7 @@ func kindOf(path []string, info fs.FileInfo) entryKind {
 	switch {
 	case !info.IsDir() || len(path) >= maxDepth:
 		return indivisible
-	case path[0] == GoBuild && len(path) <= 2, path[0] == Ccache, path[0] == goSums:
+	case path[0] == GoBuild && len(path) <= 2, path[0] == Ccache, path[0] == goSums, path[0] == PipFiles:
 		return divisible
 	case inModules && len(path) > 2 && path[1] == "cache" && path[2] == "download":
 		return divisible

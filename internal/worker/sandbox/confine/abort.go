@@ -17,8 +17,11 @@ import (
 // and both processes would stay for good. Only an abort from outside frees them.
 func abortMounts(forkingThread int) error {
 	children, err := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/children", forkingThread))
+	if gate := gateConnection.Load(); gate != 0 { // the worker's own threads wait there too
+		err = errors.Join(err, abort(fmt.Sprint(gate)))
+	}
 	for pid := range strings.FieldsSeq(string(children)) {
-		err = errors.Join(err, abortMount(fmt.Sprintf("/proc/self/fd/%d", connectionsFD), pid))
+		err = errors.Join(err, abortMount(pid))
 	}
 	return err
 }
@@ -41,7 +44,7 @@ func openConnections() (*os.File, error) {
 }
 
 // abortMount aborts one init's workspace. An init or a mount that is already gone is no error.
-func abortMount(connections, pid string) error {
+func abortMount(pid string) error {
 	// While it is open, the connection's number cannot pass to somebody else's file system.
 	workspace, err := unix.Open("/proc/"+pid+"/root"+Workspace, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -54,10 +57,14 @@ func abortMount(connections, pid string) error {
 	}
 	for line := range strings.Lines(string(mounts)) {
 		if fields := strings.Fields(line); fields[4] == Workspace && strings.Contains(line, " - "+workspaceType+" ") {
-			return ignoreGone(os.WriteFile(connections+"/"+strings.TrimPrefix(fields[2], "0:")+"/abort", []byte("1"), 0))
+			return abort(strings.TrimPrefix(fields[2], "0:"))
 		}
 	}
 	return nil
+}
+
+func abort(connection string) error {
+	return ignoreGone(os.WriteFile(fmt.Sprintf("/proc/self/fd/%d/%s/abort", connectionsFD, connection), []byte("1"), 0))
 }
 
 func ignoreGone(err error) error {

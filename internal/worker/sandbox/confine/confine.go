@@ -43,6 +43,7 @@ const (
 	Cache        = "/cache"
 	SocketPath   = "/run/branchyard.sock"
 	BinaryDir    = "/.branchyard/bin"
+	TrustDir     = "/.branchyard/trust"
 	ProxyAddress = "127.0.0.1:3128"
 	proxyPort    = 3128
 )

@@ -19,8 +19,9 @@ var inMemory = []string{scratch + "/tmp", scratch + "/home"}
 
 // One tmpfs holds the rest of what a command may write outside its workspace and cache.
 const (
-	scratch      = "/run"
-	sharedMemory = scratch + "/shm"
+	scratch = "/run"
+	// SharedMemory is where /dev/shm leads.
+	SharedMemory = scratch + "/shm"
 )
 
 const workspaceType = "fuse.branchyard"
@@ -78,8 +79,7 @@ func (p *plan) clear(onDisk bool) {
 func (p *plan) mountScratch(bytes uint64, onDisk bool) {
 	const bytesPerInode, spareInodes = 4096, 16
 	p.mount(mounting{"scratch", scratch, "tmpfs", inert | unix.MS_NOATIME, fmt.Sprintf("mode=755,size=%d,nr_inodes=%d", bytes, bytes/bytesPerInode+spareInodes)})
-	p.makeForAgent(sharedMemory)
-	p.makePipCache()
+	p.makeForAgent(SharedMemory)
 	for i, folder := range TemporaryFolders {
 		if onDisk {
 			p.add("link "+inMemory[i], unix.SYS_SYMLINKAT, folder, unix.AT_FDCWD, inMemory[i])

@@ -84,6 +84,10 @@ func (n *initProcess) launch() int {
 //go:nosplit
 //go:norace
 func (n *initProcess) fork() int {
+	stack, stackEnd := n.stackPages(2 * stackBytes)
+	if failed := call(unix.SYS_MADVISE, stack, stackEnd-stack, unix.MADV_KEEPONFORK, 0, 0, 0); failed < 0 {
+		return failed
+	}
 	// Go's signal handlers must not run in the child before it has removed them.
 	n.signals[0] = ^uint64(0)
 	blocked, former := uintptr(unsafe.Pointer(&n.signals[0])), uintptr(unsafe.Pointer(&n.signals[1]))
@@ -140,16 +144,27 @@ func (n *initProcess) live() {
 	}
 }
 
+// stackBytes is how far from any of its frames init may use its stack.
+const stackBytes = 2 << 10
+
+// stackPages returns the pages within some bytes of the caller's frame.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) stackPages(reach uintptr) (start, end uintptr) {
+	var here byte
+	stack, page := uintptr(unsafe.Pointer(&here)), n.pageBytes-1
+	return (stack - reach) &^ page, (stack + reach + page) &^ page
+}
+
 // shed drops init's share of the launcher's memory, apart from the arena and the stack. Each page that the launcher
 // then wrote would otherwise stay with init, and the kernel would search every init for it whenever it looked at that page.
 //
 //go:nosplit
 //go:norace
 func (n *initProcess) shed() {
-	const stackBytes, end = 2 << 10, 1 << 56
-	var here byte
-	stack, page := uintptr(unsafe.Pointer(&here)), n.pageBytes-1
-	low, lowEnd := (stack-stackBytes)&^page, (stack+stackBytes+page)&^page
+	const end = 1 << 56
+	low, lowEnd := n.stackPages(stackBytes)
 	high, highEnd := n.arena, n.arena+arenaBytes
 	if high < low {
 		low, lowEnd, high, highEnd = high, highEnd, low, lowEnd

@@ -129,6 +129,7 @@ func newLauncher() (*launcher, error) {
 	if err != nil {
 		return nil, err
 	}
+	withholdMemory()
 	buffer, err := mapMemory(maxStartBytes)
 	if err != nil {
 		return nil, errors.Join(err, roots.home.Close())
@@ -137,11 +138,12 @@ func newLauncher() (*launcher, error) {
 	return &launcher{roots: roots, start: start, planned: map[planKey]*initProcess{}}, nil
 }
 
-// forkInit takes the descriptors of a Launch message: init's socket, and then its volume if it has one.
+// forkInit takes the descriptors of a Launch message: init's socket, and then its volume or the gate, if it has one.
 func (l *launcher) forkInit(setup *Setup, fds []int) (pidfd int, err error) {
 	inherited := &inheritance{socket: fds[0]}
-	if len(fds) > 1 {
-		inherited.volume = fds[1]
+	mount := fds[len(fds)-1]
+	if len(fds) > 1 && !setup.Gated {
+		inherited.volume = mount
 	}
 	defer func() { CloseAll(inherited.opened()...) }()
 	if err := inherited.open(setup); err != nil {
@@ -153,7 +155,7 @@ func (l *launcher) forkInit(setup *Setup, fds []int) (pidfd int, err error) {
 	}
 	n.skipInodes = n.skipInodes[:stepsPerNumber*rand.IntN(socketNumbers)]
 	var pid int
-	if err := l.roots.within(setup, func() { pid = n.launch() }); err != nil {
+	if err := l.roots.within(setup, mount, func() { pid = n.launch() }); err != nil {
 		return 0, err
 	}
 	if pid < 0 {

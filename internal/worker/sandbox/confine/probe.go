@@ -56,7 +56,7 @@ func (p *prober) describe(path string) {
 func probeScratch(a *arena, onDisk bool) probe {
 	p := newProber(a, 2048)
 	p.add("statfs "+scratch, unix.SYS_STATFS, scratch, p.room(int(unsafe.Sizeof(unix.Statfs_t{}))))
-	paths := []string{scratch, sharedMemory, SocketPath, PipCache}
+	paths := []string{scratch, SharedMemory, SocketPath}
 	if !onDisk {
 		paths = append(paths, inMemory...)
 	}
@@ -87,8 +87,11 @@ func probeNamespaces(a *arena, own *ownDescriptors) probe {
 
 const interfaceTable = "/proc/self/net/dev"
 
-// openProbed opens what probeNamespaces reads. POSIX message queues are files of a file system that is mounted nowhere.
-func (p *plan) openProbed(own *ownDescriptors) {
+// MessageQueues lists the POSIX message queues of a watched sandbox. In any other, their file system is mounted nowhere.
+const MessageQueues = "/dev/mqueue"
+
+// openProbed opens what probeNamespaces reads.
+func (p *plan) openProbed(own *ownDescriptors, features *Features) {
 	p.add("open "+interfaceTable, unix.SYS_OPENAT, unix.AT_FDCWD, interfaceTable, unix.O_RDONLY)
 	p.renumber(0, own.interfaces)
 	p.add("open the message queues", unix.SYS_FSOPEN, "mqueue", 0)
@@ -96,6 +99,9 @@ func (p *plan) openProbed(own *ownDescriptors) {
 	p.add("open the message queues", unix.SYS_FSCONFIG, 0, unix.FSCONFIG_CMD_CREATE)
 	p.add("open the message queues", unix.SYS_FSMOUNT, 0, 0, 0)
 	p.renumber(1, own.queues)
+	if features.Watched {
+		p.add("mount "+MessageQueues, unix.SYS_MOVE_MOUNT, own.queues, "", unix.AT_FDCWD, MessageQueues, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	}
 }
 
 // remember makes the answers of now the ones to compare with.

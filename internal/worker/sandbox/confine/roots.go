@@ -20,9 +20,14 @@ const rootLifetime = 10 * time.Second
 type roots struct {
 	// home is the launcher's own mount namespace, which has the host's files.
 	home  *os.File
-	built map[string]root
+	built map[rootKind]root
 	// binary is the path of the copy that sandboxes run, once it is made.
 	binary string
+}
+
+type rootKind struct {
+	rootfs, trust string
+	gated         bool
 }
 
 type root struct {
@@ -45,17 +50,17 @@ func openRoots() (*roots, error) {
 	}
 	unix.Umask(0o022)
 	home, err := os.Open(ownMountNamespace)
-	return &roots{home: home, built: map[string]root{}}, err
+	return &roots{home: home, built: map[rootKind]root{}}, err
 }
 
-// within calls do with the thread inside a sandbox's root.
-func (r *roots) within(setup *Setup, do func()) error {
+// within calls do with the thread inside a sandbox's root. mount is the descriptor of setup.Volume.
+func (r *roots) within(setup *Setup, mount int, do func()) error {
 	defer func() {
 		if err := enter(r.home); err != nil {
 			exit(err) // every path would now mean something else
 		}
 	}()
-	maps.DeleteFunc(r.built, func(_ string, old root) bool {
+	maps.DeleteFunc(r.built, func(_ rootKind, old root) bool {
 		stale := time.Since(old.builtAt) > rootLifetime
 		if stale {
 			old.namespace.Close()
@@ -63,10 +68,10 @@ func (r *roots) within(setup *Setup, do func()) error {
 		return stale
 	})
 	var err error
-	if built, ok := r.built[setup.Rootfs]; ok {
+	if built, ok := r.built[rootKind{setup.Rootfs, setup.Trust, setup.Gated}]; ok {
 		err = enter(built.namespace)
 	} else {
-		err = r.build(setup)
+		err = r.build(setup, mount)
 	}
 	if err == nil {
 		do()
@@ -79,21 +84,34 @@ func enter(namespace *os.File) error {
 }
 
 // build leaves the thread in the new root.
-func (r *roots) build(setup *Setup) (err error) {
+func (r *roots) build(setup *Setup, mount int) (err error) {
 	if r.binary == "" {
 		if r.binary, err = copyBinary(setup.Spare); err != nil {
 			return fmt.Errorf("copy the binary for sandboxes: %w", err)
 		}
 	}
+	gatePath := setup.Spare + "/gate"
+	if setup.Gated {
+		if err := attachGate(mount, gatePath); err != nil {
+			return err
+		}
+	}
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return explainClone(err)
 	}
-	if err := buildRoot(setup, r.binary); err != nil {
+	var gate *os.File
+	if setup.Gated {
+		if gate, err = os.OpenFile(gatePath, unix.O_PATH, 0); err != nil {
+			return err
+		}
+		defer gate.Close()
+	}
+	if err := buildRoot(setup, r.binary, gate); err != nil {
 		return err
 	}
 	namespace, err := os.Open(ownMountNamespace)
 	if err == nil {
-		r.built[setup.Rootfs] = root{namespace, time.Now()}
+		r.built[rootKind{setup.Rootfs, setup.Trust, setup.Gated}] = root{namespace, time.Now()}
 	}
 	return err
 }

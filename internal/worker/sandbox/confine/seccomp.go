@@ -48,6 +48,7 @@ const (
 	firstArgument      = 16
 	secondArgument     = 24
 	thirdArgument      = 32
+	fourthArgument     = 40
 	sixthArgument      = 56
 )
 
@@ -111,7 +112,7 @@ func buildFilter(password uint64, features *Features) filter {
 		// These would flush the host's disks. Nothing that a sandbox writes needs it, so they just succeed.
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),
-		watchedCalls(features),
+		watchedCalls(features, ifInit),
 	)
 	for _, call := range initsCalls {
 		calls = append(calls, ifEqual(call, ifInit, fail(unix.EPERM))...)

@@ -7,6 +7,7 @@ const architecture = unix.AUDIT_ARCH_AARCH64
 
 var (
 	olderLimitedCalls map[uint32]LimitedCall
-	olderFreeingCalls []uint32
+	olderRoomCalls    []uint32
+	openingCalls      = []openingCall{{unix.SYS_OPENAT, thirdArgument}}
 	duplicatingCalls  = []uint32{unix.SYS_DUP3}
 )

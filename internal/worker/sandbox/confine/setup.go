@@ -32,8 +32,6 @@ type inheritance struct {
 	birthplace int
 }
 
-func (i *inheritance) onDisk() bool { return i.volume > 0 }
-
 func (i *inheritance) opened() []int {
 	return opened(append(i.used(), i.birthplace))
 }
@@ -71,11 +69,12 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	detach.leaveLauncher(needed)
 	setUp.joinGroups(opened(inherited.groups[:]))
 	setUp.watchChildren(own)
-	if inherited.onDisk() {
+	onDisk := inherited.volume > 0 || features.Gated
+	if inherited.volume > 0 {
 		setUp.attachVolume(inherited.volume)
 	}
 	err := errors.Join(setUp.completeRoot(inherited.mounts[:]), setUp.raiseLoopback())
-	setUp.openProbed(own)
+	setUp.openProbed(own, features)
 	if features.Mount {
 		setUp.mountWorkspace(inherited.fuse)
 		open.attachWorkspace()
@@ -89,15 +88,15 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 		open.add("dup3", unix.SYS_DUP3, features.Devices(), listener, unix.O_CLOEXEC)
 	}
 	skip, listen := furnish, furnish
-	furnish.mountScratch(features.ScratchBytes, inherited.onDisk())
+	furnish.mountScratch(features.ScratchBytes, onDisk)
 	skip.skipInodes()
 	listen.openListeners(features)
 	enter.becomeAgent()
-	remove.clear(inherited.onDisk())
+	remove.clear(onDisk)
 
 	// What an init writes comes first and together, so that it has few pages of its own.
 	n := &keep(a, []initProcess{{}})[0]
-	n.scratch = probeScratch(a, inherited.onDisk())
+	n.scratch = probeScratch(a, onDisk)
 	n.namespaces, n.password = probeNamespaces(a, own), uintptr(password)
 	for i, fd := range []int{inherited.socket, own.children, listener} {
 		n.waiting[i] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}

@@ -1,7 +1,8 @@
 // Package egress lets sandboxes reach the hosts that their tenant is allowed.
 //
-// It speaks only HTTP CONNECT, which is what clients send to an HTTPS_PROXY, and never sees inside the
-// tunnel. It resolves a name once and dials the address that it checked, so a name cannot change between.
+// It speaks only HTTP CONNECT, which is what clients send to an HTTPS_PROXY, and never sees inside a
+// tunnel, though it may hand one to an Interceptor. It resolves a name once and dials the address that it checked, so a
+// name cannot change between.
 package egress
 
 import (
@@ -34,8 +35,18 @@ const (
 // errForbidden marks a destination that the allowlist does not permit.
 var errForbidden = errors.New("the tenant may not reach")
 
+// An Interceptor stands in for some of the allowed destinations.
+type Interceptor interface {
+	Wants(access.Destination) bool
+	// Serve returns once it has done with the client. dial connects to the real destination, by the proxy's rules.
+	Serve(ctx context.Context, client net.Conn, to access.Destination, dial func(context.Context) (net.Conn, error))
+}
+
 // Proxy serves HTTP CONNECT for one allowlist.
 type Proxy struct {
+	// Interceptor may be nil.
+	Interceptor Interceptor
+
 	hosts   func() []string
 	resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	dial    func(ctx context.Context, network, address string) (net.Conn, error)
@@ -78,7 +89,37 @@ func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 		refuse(client, http.StatusMethodNotAllowed, errors.New("only CONNECT is served: use an https address"))
 		return
 	}
-	server, needed, err := p.connect(ctx, request.Host)
+	wanted, err := access.ParseDestination(request.Host)
+	if err != nil || !p.permits(wanted) {
+		refuse(client, http.StatusForbidden, fmt.Errorf("%w %s: it is not among the tenant's allowed hosts", errForbidden, request.Host))
+		return
+	}
+	var needed atomic.Pointer[[]access.Destination]
+	needed.Store(&[]access.Destination{wanted})
+	dial := func(ctx context.Context) (net.Conn, error) {
+		server, permitted, err := p.connect(ctx, request.Host, wanted)
+		if err == nil {
+			needed.Store(&permitted)
+		}
+		return server, err
+	}
+	establish := func() resumed {
+		go func() {
+			defer end()
+			for p.permits(*needed.Load()...) && sleep.For(ctx, reviewInterval) {
+				continue
+			}
+		}()
+		_ = client.SetReadDeadline(time.Time{})
+		_, _ = io.WriteString(client, "HTTP/1.1 200 Connection established\r\n\r\n")
+		bounded.N = 0 // the reader now gives only what the client sent early
+		return resumed{client, io.MultiReader(reader, client)}
+	}
+	if p.Interceptor != nil && p.Interceptor.Wants(wanted) {
+		p.Interceptor.Serve(ctx, establish(), wanted, dial)
+		return
+	}
+	server, err := dial(ctx)
 	if errors.Is(err, errForbidden) {
 		refuse(client, http.StatusForbidden, err)
 		return
@@ -88,20 +129,22 @@ func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	go func() {
-		defer end()
-		for p.permits(needed...) && sleep.For(ctx, reviewInterval) {
-			continue
-		}
-	}()
+	tunnel(client, establish().rest, server)
+}
 
-	_ = client.SetReadDeadline(time.Time{})
-	_, _ = io.WriteString(client, "HTTP/1.1 200 Connection established\r\n\r\n")
-	bounded.N = 0 // the reader now gives only what the client sent early
+// resumed is a client's connection, from the end of its CONNECT request.
+type resumed struct {
+	net.Conn
+	rest io.Reader
+}
+
+func (r resumed) Read(into []byte) (int, error) { return r.rest.Read(into) }
+
+func tunnel(client net.Conn, requests io.Reader, server net.Conn) {
 	var both sync.WaitGroup
 	replies := &replies{server: server}
 	both.Go(func() {
-		relay(server, io.MultiReader(reader, client))
+		relay(server, requests)
 		replies.linger()
 	})
 	relay(client, replies)
@@ -127,12 +170,9 @@ func (r *replies) Read(into []byte) (int, error) {
 	return r.server.Read(into)
 }
 
-// connect dials a host:port, if the allowlist permits it. It also returns what the list had to permit.
-func (p *Proxy) connect(ctx context.Context, target string) (net.Conn, []access.Destination, error) {
-	wanted, err := access.ParseDestination(target)
-	if err != nil || !p.permits(wanted) {
-		return nil, nil, fmt.Errorf("%w %s: it is not among the tenant's allowed hosts", errForbidden, target)
-	}
+// connect dials a destination, which its client called target, at an address that the allowlist permits. It also returns
+// what the list had to permit.
+func (p *Proxy) connect(ctx context.Context, target string, wanted access.Destination) (_ net.Conn, _ []access.Destination, err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
 	addresses := []netip.Addr{wanted.Address}

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/internal/worker/hold"
 )
@@ -16,14 +19,13 @@ import (
 func (n *Namespace) Holds(folder string) (byInode map[uint64]hold.Holds, all bool) {
 	defer n.chargeThread()()
 	s := holdScan{prefix: folder + "/", byInode: map[uint64]hold.Holds{}}
-	proc := fmt.Sprintf("/proc/%d/root/proc", n.init)
-	if s.mount = mountAt(s.read(proc+"/1/mountinfo"), folder); s.mount == "" {
+	if s.mount = mountAt(s.read(fmt.Sprintf("/proc/%d/mountinfo", n.init)), folder); s.mount == "" {
 		return nil, false
 	}
-	for _, pid := range s.numbers(proc) {
-		if pid != 1 {
-			s.process(fmt.Sprintf("%s/%d/task", proc, pid), pid)
-		}
+	members, err := n.processes()
+	s.note(err)
+	for _, pid := range members {
+		s.process(pid)
 	}
 	return s.byInode, !s.missed
 }
@@ -59,16 +61,30 @@ func (s *holdScan) read(file string) string {
 	return string(content)
 }
 
-// process looks at the first thread that has not ended. The main one may have, and then shows nothing.
-func (s *holdScan) process(tasks string, pid int) {
-	for _, tid := range s.numbers(tasks) {
-		thread := fmt.Sprint(tasks, "/", tid)
-		if mappings := s.read(thread + "/maps"); mappings != "" {
+// process looks at each of a process's tables of descriptors once. Its threads share their mappings, though one that has ended shows none.
+func (s *holdScan) process(pid int) {
+	var mappings string
+	var scanned []int
+	for _, tid := range s.numbers(fmt.Sprintf("/proc/%d/task", pid)) {
+		thread := fmt.Sprintf("/proc/%d/task/%d", pid, tid)
+		if mappings == "" {
+			if mappings = s.read(thread + "/maps"); mappings == "" {
+				continue
+			}
 			s.mappings(mappings, pid)
+		}
+		if !slices.ContainsFunc(scanned, func(other int) bool { return shareDescriptors(tid, other) }) {
 			s.descriptors(thread, pid)
-			return
+			scanned = append(scanned, tid)
 		}
 	}
+}
+
+// shareDescriptors reports whether two threads surely have one table. close_range and clone can give one its own.
+func shareDescriptors(tid, other int) bool {
+	const files = 2 // KCMP_FILES
+	order, _, errno := syscall.Syscall(unix.SYS_KCMP, uintptr(tid), uintptr(other), files)
+	return errno == 0 && order == 0
 }
 
 func (s *holdScan) mappings(lines string, pid int) {

@@ -203,7 +203,12 @@ func (c *command) ask(git string, args []string) (err error) {
 	c.asks = true
 	asking := process{exec.Command(git, args...)}
 	asking.Stdin, asking.Stdout, asking.Stderr = os.Stdin, os.Stdout, os.Stderr
-	return c.reportFailure(asking.run())
+	if err = asking.run(); err == nil && c.clonesWorkspace() {
+		if err = os.WriteFile(absolute(gitcall.Cloned), nil, 0o644); errors.Is(err, os.ErrNotExist) { // the repository is not the worker's
+			err = nil
+		}
+	}
+	return c.reportFailure(err)
 }
 
 // A location is what a command works on.

@@ -2,7 +2,8 @@
 // refusals, so a Watch traces the sandbox's threads. See journal/watching-a-check.md.
 //
 // Stopping at every call would make a build several times slower. So a thread stops only
-//   - at the calls that the seccomp filter picks, such as forks, to show their results, and deletions, to show the room before them;
+//   - at the calls that the seccomp filter picks, such as forks, to show their results. Writes are among them only if
+//     package noroom cannot have the kernel mark their refusals;
 //   - as it exits, when its table of descriptors is still as large as it has ever been;
 //   - at every call, once the sandbox is near a limit that any call could meet.
 package limitwatch
@@ -27,6 +28,8 @@ type Options struct {
 	Wake func()
 	// Folders are on the file systems that the sandbox can fill, by their paths inside it.
 	Folders []string
+	// Marked is as in confine.Features.
+	Marked bool
 	// LimitsData says that an rlimit bounds each process's memory.
 	LimitsData bool
 	// Charge hears of the CPU time that tracing costs.
@@ -40,8 +43,10 @@ type Watch struct {
 	// nearLimit asks the tracer to stop at every call from now on.
 	nearLimit atomic.Bool
 	approach  sync.Once
-	// lookBy is when the room that was last seen can have been filled.
-	lookBy atomic.Pointer[time.Time]
+	// hasMapped is set once a program has mapped a file in the options' folders, which it may write.
+	hasMapped atomic.Bool
+	// takeMark notes what the kernel has marked, and ends that part of the watch.
+	takeMark func()
 	// started is set once init has forked. A signal could cut short its reading of the command before that.
 	started atomic.Bool
 	pauses  chan *pause
@@ -52,11 +57,15 @@ type Watch struct {
 // Start begins to watch a sandbox. It fails if that may not be traced.
 func Start(options Options) (*Watch, error) {
 	w := &Watch{options: options, pauses: make(chan *pause, 1), ended: make(chan struct{})}
+	if err := w.startMark(); err != nil {
+		return nil, err
+	}
 	seized := make(chan error)
 	go func() {
 		runtime.LockOSThread() // only the thread that attached may make requests
 		defer runtime.UnlockOSThread()
 		defer close(w.ended)
+		defer w.takeMark()
 		err := ptrace(unix.PTRACE_SEIZE, options.Init, traceOptions)
 		if seized <- err; err == nil {
 			newTracer(w).run()
@@ -65,14 +74,12 @@ func Start(options Options) (*Watch, error) {
 	if err := <-seized; err != nil {
 		return nil, os.NewSyscallError("ptrace", err)
 	}
-	room, _ := w.room()
-	w.nearLimit.Store(room < margin)
-	go w.pollRoom()
 	return w, nil
 }
 
-// Met returns the first limit that the sandbox has met, or nil. It is final once the programs have ended.
+// Met returns the first limit that the sandbox has met, or nil. It is to be called once the programs have ended.
 func (w *Watch) Met() error {
+	w.takeMark()
 	w.noteIfFull()
 	if what := w.met.Load(); what != nil {
 		return fmt.Errorf("%w: %s", limits.ErrExceeded, *what)

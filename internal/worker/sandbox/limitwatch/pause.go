@@ -98,7 +98,6 @@ func (t *tracer) hold(held map[int]stop, patience time.Duration) (still bool) {
 }
 
 func (t *tracer) release(held map[int]stop) {
-	t.lookIfOverdue()
 	for _, s := range held {
 		t.handle(s)
 	}

@@ -3,7 +3,6 @@ package limitwatch
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 
@@ -20,9 +19,13 @@ type call struct {
 	arguments [6]uint64
 }
 
+// neverRefused are calls whose results only look like refusals. One says ENOSPC of the processor's protection keys, and the
+// other returns whatever was in a register when a signal came.
+var neverRefused = []uint64{unix.SYS_PKEY_ALLOC, unix.SYS_RT_SIGRETURN}
+
 // refusal returns the limit that a call's error stands for, or "".
 func (t *tracer) refusal(tid int, c *call, errno unix.Errno) string {
-	if t.metOwnLimit(tid, c, errno) || asksForHugePages(c) {
+	if t.metOwnLimit(tid, c, errno) || asksForHugePages(c) || slices.Contains(neverRefused, c.number) {
 		return ""
 	}
 	if limited, found := confine.LimitedCalls[uint32(c.number)]; found && slices.Contains(limited.Errors, errno) {
@@ -33,13 +36,23 @@ func (t *tracer) refusal(tid int, c *call, errno unix.Errno) string {
 		if t.options.LimitsData && (c.number == unix.SYS_MMAP || c.number == unix.SYS_MPROTECT) {
 			return "one of its processes used up its memory"
 		}
+	case unix.EFAULT: // a page of a mapping may have found no room
+		t.noteIfFull()
 	case unix.EMFILE, unix.ENFILE:
 		if errno == unix.ENFILE || tookLastDescriptor(tid) { // or else it has lowered its own limit
 			return noFiles
 		}
 	case unix.ENOSPC, unix.EDQUOT:
-		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", tid, int32(c.arguments[0]))); target != "/dev/full" {
-			return noRoom + ", or it had too many terminals"
+		written := c.arguments[0]
+		switch c.number {
+		case unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+			written = c.arguments[2]
+		case unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR: // any disk says so of a long value
+			t.noteIfFull()
+			return ""
+		}
+		if targetOf(tid, written) != "/dev/full" {
+			return noRoomOrTerminals
 		}
 	}
 	return ""

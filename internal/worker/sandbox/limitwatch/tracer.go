@@ -24,7 +24,7 @@ type tracer struct {
 	*Watch
 	// threads has all but init, from their first stops.
 	threads map[int]*thread
-	// everyCall is nearLimit, once the threads have been told.
+	// everyCall is set near a limit or while a hole is mapped, once the threads have been told.
 	everyCall bool
 	// choseNumber is set once a program has asked for a high descriptor.
 	choseNumber bool
@@ -33,6 +33,9 @@ type tracer struct {
 	doubted    map[int]stop
 	confirming bool
 	charged    time.Duration
+	// mapped is no less than what programs have mapped for writing in each of the options' folders.
+	mapped map[string]uint64
+	holes  holes
 }
 
 type thread struct {
@@ -40,6 +43,10 @@ type thread struct {
 	call call
 	// vforking is set while it waits for its child's exec.
 	vforking bool
+	// mapping is set until its call has mapped a file as shared.
+	mapping bool
+	// holing is set until its call has made a hole in a file.
+	holing bool
 }
 
 // A stop is what wait4 reports. It may also be the thread's end.
@@ -51,7 +58,7 @@ type stop struct {
 func (s stop) event() int { return int(s.status >> 16) }
 
 func newTracer(w *Watch) *tracer {
-	return &tracer{Watch: w, threads: map[int]*thread{}, doubted: map[int]stop{}, charged: threadTime()}
+	return &tracer{Watch: w, threads: map[int]*thread{}, doubted: map[int]stop{}, charged: threadTime(), mapped: map[string]uint64{}}
 }
 
 func (t *tracer) run() {
@@ -59,7 +66,6 @@ func (t *tracer) run() {
 	var stops []stop
 	for count, alive := 0, true; alive; {
 		stops, alive = collect(stops[:0], 0)
-		t.lookIfOverdue()
 		for _, s := range stops {
 			t.handle(s)
 			if count++; count%chargeEvery == 0 {
@@ -109,7 +115,7 @@ func (t *tracer) handle(s stop) {
 	stopped.vforking = s.event() == unix.PTRACE_EVENT_VFORK
 	switch event, why := s.event(), s.status.StopSignal(); {
 	case event == unix.PTRACE_EVENT_SECCOMP:
-		if t.inspect(s, stopped); !confine.FreesRoom(uint32(stopped.call.number)) {
+		if t.inspect(s, stopped); !writesElsewhere(s.tid, &stopped.call) {
 			request = unix.PTRACE_SYSCALL // a fork that succeeds stops at its event first
 		}
 	case event == unix.PTRACE_EVENT_EXIT:
@@ -117,12 +123,17 @@ func (t *tracer) handle(s stop) {
 	case event == unix.PTRACE_EVENT_STOP && why != unix.SIGTRAP: // it stays stopped until SIGCONT
 		_ = ptrace(unix.PTRACE_LISTEN, s.tid, 0)
 		return
+	case event == unix.PTRACE_EVENT_FORK && t.holes.areMapped:
+		t.noteChild(s.tid)
 	case event != 0:
 	case why == callStop:
 		t.inspect(s, stopped)
+		t.compareMappedWithRoom()
+		t.reviewHoles()
 		if _, kept := t.doubted[s.tid]; kept {
 			return
 		}
+	case t.takeAlert(s.tid, why):
 	default:
 		if signal = why; signal == unix.SIGBUS {
 			t.noteIfFull()
@@ -143,12 +154,14 @@ func (t *tracer) inspect(s stop, stopped *thread) {
 		reason    uint32
 	}
 	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(s.tid), unsafe.Sizeof(info), uintptr(unsafe.Pointer(&info)), 0, 0)
+	stopped.mapping = info.operation == unix.PTRACE_SYSCALL_INFO_SECCOMP && info.reason == confine.MapsFile
+	stopped.holing = info.operation == unix.PTRACE_SYSCALL_INFO_SECCOMP && info.reason == confine.MakesHole
 	switch result := int64(info.call.number); { // after a call, its result is in the number's place
 	case errno != 0:
 	case info.operation != unix.PTRACE_SYSCALL_INFO_EXIT:
 		stopped.call = info.call
 		if info.operation == unix.PTRACE_SYSCALL_INFO_SECCOMP {
-			t.prepareFor(info.reason)
+			t.prepareFor(info.reason, s.tid, &stopped.call)
 		}
 	case result < 0:
 		switch what := t.refusal(s.tid, &stopped.call, unix.Errno(-result)); {
@@ -158,11 +171,13 @@ func (t *tracer) inspect(s stop, stopped *thread) {
 		default:
 			t.note(what)
 		}
+	case mayHaveFilled(&stopped.call, uint64(result)):
+		t.noteIfFull()
 	}
 }
 
 // prepareFor is given the filter's reason for a stop.
-func (t *tracer) prepareFor(reason uint32) {
+func (t *tracer) prepareFor(reason uint32, caller int, c *call) {
 	switch reason {
 	case confine.ChoosesDescriptor:
 		for tid := range t.threads {
@@ -172,14 +187,19 @@ func (t *tracer) prepareFor(reason uint32) {
 		t.nearLimit.Store(true)
 	case confine.OpensTerminal:
 		t.countTerminals()
+	case confine.MapsFile:
+		t.noteMapping(caller, c)
+	case confine.ResizesMapping:
+		t.noteResize(caller, c)
+	case confine.MakesHole:
+		t.noteHole(caller, c)
 	}
 }
 
 func (t *tracer) noteNearness() {
-	if !t.everyCall && t.nearLimit.Load() {
-		t.everyCall = true
+	before := t.everyCall
+	if t.everyCall = t.nearLimit.Load() || t.holes.areMapped; t.everyCall && !before {
 		t.interruptAll()
-		t.noteIfFull() // it may have been seen late
 	}
 }
 

@@ -23,8 +23,8 @@ func (m *Mount) prepareAfter(dir request, n *node) {
 	inOrder := n == m.nextInOrder || m.nextInOrder == nil && m.wasInOrder
 	next, name := m.nodes.unseenFileAfter(dir.node, n)
 	m.nextInOrder, m.wasInOrder = next, inOrder
-	if !inOrder || next == nil {
-		return
+	if !inOrder || next == nil || m.fs.BuildToolStarts() > 0 && dir.fs.IsBuildTool != nil && dir.fs.IsBuildTool() {
+		return // the branch must hear who a build tool's lookups are from
 	}
 	path, err := dir.child(name)
 	if err != nil {

@@ -166,11 +166,14 @@ func (d *Disk) holders() (holders []*holder) {
 // It stops those that have lost a write.
 func (h *holder) countUsers(withEmpty bool) (unwritten int64) {
 	for _, user := range h.users {
-		if user.Folders == nil || !user.hasFiles && !withEmpty {
+		var v *Volume
+		if user.Folders != nil {
+			v = user.Folders.volume.Load()
+		}
+		if v == nil || !user.hasFiles && !withEmpty {
 			h.bytes += user.held
 			continue
 		}
-		v := user.Folders.volume
 		inside, _ := v.usageAt(user.Root + "/tmp") // a sandbox that is gone holds nothing
 		user.hasFiles = inside.files > 0
 		if user.hasFiles && v.failed() {

@@ -49,14 +49,14 @@ func TestNothingInTheFoldersReachesTheDiskInPlainText(t *testing.T) {
 	f, err := newTrial(t, t.TempDir()).NewFolders("red", 1<<20)
 	must(t, err)
 	defer f.Release(false)
-	must(t, f.volume.eachFolder(func(path string) error {
+	must(t, f.volume.Load().eachFolder(func(path string) error {
 		return errors.Join(os.WriteFile(path+"/"+secret, []byte(secret), 0o600), os.Symlink(secret, path+"/link"))
 	}))
 	root, err := os.Open(pathOf(f.Mount()))
 	must(t, err)
 	defer root.Close()
 	must(t, unix.Syncfs(int(root.Fd())))
-	image, err := os.ReadFile(pathOf(f.volume.image))
+	image, err := os.ReadFile(pathOf(f.volume.Load().image))
 	if must(t, err); bytes.Contains(image, []byte(secret)) {
 		t.Error("the image shows the secret")
 	}

@@ -81,48 +81,51 @@ func (l *layout) blockBitmap(group int64) int64 {
 }
 
 func (l *layout) inodeBitmap(group int64) int64 { return l.blockBitmap(group) + 1 }
-func (l *layout) inodeTable(group int64) int64  { return l.blockBitmap(group) + 2 }
 
-// used returns how many blocks and inodes are taken at a group's start. In the first group, folders come last.
+// rootBlock is the first of the folders' blocks. They precede the first table of inodes, so that one write covers both.
+func (l *layout) rootBlock() int64 { return l.inodeBitmap(0) + 1 }
+
+func (l *layout) inodeTable(group int64) int64 {
+	if group == 0 {
+		return l.rootBlock() + folders
+	}
+	return l.inodeBitmap(group) + 1
+}
+
+// used returns how many blocks and inodes are taken at a group's start.
 func (l *layout) used(group int64) (blocks, inodes int64) {
 	blocks = l.inodeTable(group) + l.inodesPerGroup/inodesPerBlock - group*blocksPerGroup
 	if group == 0 {
-		return blocks + folders, reservedInodes + folders - 1
+		return blocks, reservedInodes + folders - 1
 	}
 	return blocks, 0
 }
 
 // format makes an empty file into a file system in which users other than root have some bytes of room,
 // and about one inode for each block. It holds confine.VolumeFolders, empty. The kernel would take 2 ms to make those.
-func format(image *os.File, bytes int64) error {
+// It returns the offset of the folders' blocks.
+func format(image *os.File, bytes int64) (foldersAt int64, err error) {
 	l := newLayout(bytes)
 	if err := image.Truncate(l.blocks * blockBytes); err != nil {
-		return err
+		return 0, err
 	}
-	head := make([]byte, l.blockBitmap(0)*blockBytes)
+	head := make([]byte, (l.inodeTable(0)+1)*blockBytes)
 	l.putSuperblock(head[superblockAt:])
 	for group := range l.groups {
 		l.putDescriptor(head[blockBytes+group*descriptorBytes:], group)
 	}
 	usedBlocks, usedInodes := l.used(0)
-	rootBlock := usedBlocks - folders
-	table, listings := makeFolders(rootBlock)
-	contents := map[int64][]byte{
-		0:                head,
-		l.inodeBitmap(0): bitmap(usedInodes, l.inodesPerGroup),
-		l.inodeTable(0):  table,
-		rootBlock:        listings,
+	table, listings := makeFolders(l.rootBlock())
+	copy(head[l.blockBitmap(0)*blockBytes:], bitmap(usedBlocks, l.blocksIn(0)))
+	copy(head[l.inodeBitmap(0)*blockBytes:], bitmap(usedInodes, l.inodesPerGroup))
+	copy(head[l.rootBlock()*blockBytes:], listings)
+	copy(head[l.inodeTable(0)*blockBytes:], table)
+	_, err = image.WriteAt(head, 0)
+	if last := l.groups - 1; last > 0 && err == nil {
+		usedBlocks, _ = l.used(last)
+		_, err = image.WriteAt(bitmap(usedBlocks, l.blocksIn(last)), l.blockBitmap(last)*blockBytes)
 	}
-	for _, group := range []int64{0, l.groups - 1} {
-		used, _ := l.used(group)
-		contents[l.blockBitmap(group)] = bitmap(used, l.blocksIn(group))
-	}
-	for block, content := range contents {
-		if _, err := image.WriteAt(content, block*blockBytes); err != nil {
-			return err
-		}
-	}
-	return nil
+	return l.rootBlock() * blockBytes, err
 }
 
 func put16(to []byte, value int64) { little.PutUint16(to, uint16(value)) }
@@ -131,10 +134,10 @@ func put32(to []byte, value int64) { little.PutUint32(to, uint32(value)) }
 // bitmap returns a block in which every bit is set but those of one range.
 func bitmap(firstFree, end int64) []byte {
 	bits := make([]byte, blockBytes)
-	for bit := range int64(8 * blockBytes) {
-		if bit < firstFree || bit >= end {
-			bits[bit/8] |= 1 << (bit % 8)
-		}
+	// below returns the bits of a byte that come before a number.
+	below := func(number int64, index int) byte { return 1<<min(max(number-8*int64(index), 0), 8) - 1 }
+	for i := range bits {
+		bits[i] = below(firstFree, i) | ^below(end, i)
 	}
 	return bits
 }

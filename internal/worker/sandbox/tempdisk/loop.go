@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,15 +15,23 @@ import (
 // attachTimeout bounds the search for a device that no other process is taking.
 const attachTimeout = 30 * time.Second
 
-// The kernel names the same free device to all who ask at once. So those who lose it try again at random among
-// its successors, at most widestSpread of them.
-const widestSpread = 64
+// To name the first free device, the kernel looks at every busy one, under one lock, and it names the same to all who ask
+// at once. So a worker goes on from the last device that it tried, and skips up to widestSkip after finding one busy.
+const (
+	widestSkip = 16
+	// It asks the kernel after this many tries in all, so that freed devices are used again, or so many in vain.
+	askAfterTries, askAfterFailures = 128, 6
+)
 
 // loops attaches files to loop devices. It is safe for concurrent use.
 type loops struct {
 	control *os.File
 	// nodes is a tmpfs for the devices' nodes. A container's /dev lacks those that were added after it started.
 	nodes *os.File
+	// minors is how many minor numbers a device takes, with its partitions.
+	minors int
+	// tries counts the numbers that were tried, of which last is the latest.
+	tries, last atomic.Int64
 }
 
 // openLoops fails unless volumes work in a folder.
@@ -31,11 +40,12 @@ func openLoops(dir string) (*loops, error) {
 	if err != nil {
 		return nil, err
 	}
+	minors := 1 + int(numberIn("/sys/module/loop/parameters/max_part", ""))
 	nodes, err := mountDetached("tmpfs", "devices", 0)
 	if err != nil {
 		return nil, errors.Join(err, control.Close())
 	}
-	l := &loops{control: control, nodes: nodes}
+	l := &loops{control: control, nodes: nodes, minors: minors}
 	if err := tryVolumes(l, dir); err != nil {
 		l.close()
 		return nil, err
@@ -54,8 +64,8 @@ func (l *loops) attach(image *os.File) (*os.File, error) {
 	config := &unix.LoopConfig{Fd: uint32(image.Fd()), Size: blockBytes}
 	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
 	deadline := time.Now().Add(attachTimeout)
-	for spread := 1; ; spread = min(4*spread, widestSpread) {
-		device, err := l.openFree(rand.N(spread))
+	for failures := 0; ; failures++ {
+		device, err := l.openNext(failures)
 		if err == nil {
 			err = unix.IoctlLoopConfigure(int(device.Fd()), config)
 		}
@@ -82,34 +92,39 @@ func shows(device, image *os.File) bool {
 	return err == nil && status.Device == file.Dev && status.Inode == file.Ino
 }
 
-// openFree opens the device that is some way past the first free one. It adds that device if there is none.
-func (l *loops) openFree(offset int) (*os.File, error) {
+// nextNumber returns that of a device which is probably free, if it exists.
+func (l *loops) nextNumber(failures int) (int, error) {
+	if l.tries.Add(1)%askAfterTries != 1 && (failures+1)%askAfterFailures != 0 {
+		return int(l.last.Add(1 + rand.Int64N(1+min(int64(failures), 1)*widestSkip))), nil
+	}
 	number, err := unix.IoctlRetInt(int(l.control.Fd()), unix.LOOP_CTL_GET_FREE)
 	if err != nil {
-		return nil, fmt.Errorf("find a free loop device: %w", err)
+		return 0, fmt.Errorf("find a free loop device: %w", err)
 	}
-	if number += offset; offset > 0 {
-		err := unix.IoctlSetInt(int(l.control.Fd()), unix.LOOP_CTL_ADD, number)
-		if err != nil && !errors.Is(err, unix.EEXIST) {
-			return nil, fmt.Errorf("add a loop device: %w", err)
-		}
+	l.last.Store(int64(number))
+	return number, nil
+}
+
+// openNext opens the next device to try, and adds it if there is none.
+func (l *loops) openNext(failures int) (*os.File, error) {
+	const loopMajor = 7
+	number, err := l.nextNumber(failures)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.IoctlSetInt(int(l.control.Fd()), unix.LOOP_CTL_ADD, number); err != nil && !errors.Is(err, unix.EEXIST) {
+		return nil, fmt.Errorf("add a loop device: %w", err)
 	}
 	name := fmt.Sprint("loop", number)
-	numbers, err := os.ReadFile("/sys/block/" + name + "/dev")
-	if errors.Is(err, unix.ENOENT) && offset > 0 {
-		return nil, unix.ENXIO // another thread is still adding it
-	} else if err != nil {
-		return nil, err
-	}
-	var major, minor uint32
-	if _, err := fmt.Sscanf(string(numbers), "%d:%d", &major, &minor); err != nil {
-		return nil, err
-	}
-	err = unix.Mknodat(int(l.nodes.Fd()), name, unix.S_IFBLK|0o600, int(unix.Mkdev(major, minor)))
+	err = unix.Mknodat(int(l.nodes.Fd()), name, unix.S_IFBLK|0o600, int(unix.Mkdev(loopMajor, uint32(number*l.minors))))
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return nil, os.NewSyscallError("mknod", err)
 	}
-	return os.OpenFile(pathOf(l.nodes)+"/"+name, os.O_RDWR, 0)
+	fd, err := unix.Openat(int(l.nodes.Fd()), name, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: name, Err: err}
+	}
+	return os.NewFile(uintptr(fd), pathOf(l.nodes)+"/"+name), nil
 }
 
 // mountDetached returns a mount that is attached nowhere, and so cannot outlive the processes that use it.

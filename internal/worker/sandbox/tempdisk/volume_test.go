@@ -12,7 +12,8 @@ func TestE2fsckAcceptsEverySize(t *testing.T) {
 	for _, bytes := range []int64{1 << 20, 33 << 20, 118 << 20, 119<<20 + 1, 130 << 20, 16 << 30} {
 		image, err := os.Create(t.TempDir() + "/image")
 		must(t, err)
-		must(t, format(image, bytes))
+		_, err = format(image, bytes)
+		must(t, err)
 		must(t, image.Close())
 		must(t, exec.Command("/sbin/debugfs", "-w", "-R", "mkdir lost+found", image.Name()).Run())
 		if said, err := exec.Command("/sbin/e2fsck", "-f", "-y", image.Name()).CombinedOutput(); err != nil {

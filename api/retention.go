@@ -1,0 +1,7 @@
+package api
+
+// The kinds of Warning.
+const (
+	WarningDisk = "disk"
+	WarningFile = "file"
+)

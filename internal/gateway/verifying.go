@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
+	"github.com/branchyard/branchyard/internal/gateway/verify"
+)
+
+func (g *gateway) VerifySince(ctx context.Context, request *api.VerifySinceRequest) (*api.VerifyReport, error) {
+	who := callerOf(ctx)
+	if err := who.mustBeOperator("verify the cluster"); err != nil {
+		return nil, err
+	} else if !upgrade.Complete(who.roster.config) {
+		return nil, failure(connect.CodeFailedPrecondition, "verifying from a version needs every node to have 0.%d: until then, verify everything", upgrade.This)
+	}
+	if _, err := g.viewAt(ctx, &request.Version); err != nil {
+		return nil, err
+	}
+	defer g.pinForVerify(who, request.Version)()
+	report, err := verify.Since(ctx, g.stores, g.node.Peers, who.roster.config, request.Version, who.position.Head)
+	if errors.Is(err, storeclient.ErrCollected) {
+		return nil, failure(connect.CodeOutOfRange, "version %d is no longer kept: verify everything, and then go on from the version that proves", request.Version)
+	}
+	return report, err
+}
+
+// pinForVerify keeps the history from a version until the result is called. The head stays a little longer, for a verify that goes on from it.
+func (g *gateway) pinForVerify(who *caller, oldest uint64) func() {
+	release, head := g.pin(who, oldest, 0), func() {}
+	if who.position.GetHorizon() > 0 {
+		head = g.pin(who, who.position.Head, pinLingers)
+	}
+	return func() { head(); release() }
+}

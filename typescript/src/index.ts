@@ -1,0 +1,13 @@
+export { CheckFailed, NeedsRepair, OpenBranch } from "./branch.js";
+export { type Calls, newId } from "./calls.js";
+export { Campaign, type CampaignOptions, type CampaignRun, type CampaignStatus, succeeded } from "./campaign.js";
+export { Cluster } from "./cluster.js";
+export { BranchEnded, ClusterError, HistoryChanged, Incomplete, OutcomeUnknown, Refused } from "./errors.js";
+export type { Completed, ExecOptions, Input } from "./execution.js";
+export * from "./gen/branchyard/v1/run_pb.js";
+export * from "./gen/branchyard/v1/service_pb.js";
+export * from "./gen/branchyard/v1/tenant_pb.js";
+export { Run } from "./run.js";
+export { type Command, quotePath, type RunOptions } from "./spec.js";
+export type { ClusterOptions } from "./transport.js";
+export type { Content, ImportOptions, WatchOptions } from "./workspace.js";

@@ -1,0 +1,34 @@
+// What a caller says about a run.
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+
+import { type RunSpec, RunSpecSchema } from "./gen/branchyard/v1/run_pb.js";
+
+/** An array is a program and its arguments. A string is given to `sh -c`. */
+export type Command = string | readonly string[];
+
+type Fields = Exclude<MessageInitShape<typeof RunSpecSchema>, RunSpec>;
+
+/** The fields of the API's RunSpec, which are the options of `branchyard run`. */
+export type RunOptions = Omit<Fields, "command" | "env" | "repairCommand"> & {
+  env?: Readonly<Record<string, string>>;
+  repairCommand?: Command;
+};
+
+export function argv(command: Command): string[] {
+  return typeof command === "string" ? ["sh", "-c", command] : [...command];
+}
+
+export function toSpec({ env = {}, repairCommand = [], ...fields }: RunOptions, command: Command = []): RunSpec {
+  // An option that was misspelt and ignored, such as dryRun, could land what was not meant to.
+  const unknown = Object.keys(fields).find((name) => !Object.hasOwn(RunSpecSchema.field, name) || name === "command");
+  if (unknown) throw new TypeError(`a run has no option ${JSON.stringify(unknown)}`);
+  const pairs = Object.entries(env).map(([name, value]) => `${name}=${value}`);
+  return create(RunSpecSchema, { ...fields, command: argv(command), repairCommand: argv(repairCommand), env: pairs });
+}
+
+/** Returns a name in the text form that this package takes and gives. Nearly every name is its own. */
+export function quotePath(name: string | Uint8Array): string {
+  const bytes = Buffer.from(name), text = bytes.toString();
+  if (!text.startsWith('"') && bytes.equals(Buffer.from(text))) return text;
+  return `"${bytes.toString("hex").replace(/../g, "\\x$&")}"`;
+}
