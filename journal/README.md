@@ -220,3 +220,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [dashboard](dashboard.md) | How does the dashboard stay current, advise a rule and know a share? What does a time mean in `--since`? |
 | [three-clients](three-clients.md) | How do the Go, Python and TypeScript clients keep the same rules? |
 | [unheard-replies](unheard-replies.md) | When does a reply to an agent count as heard? |
+| [dependable-ci](dependable-ci.md) | Why did CI fail by chance, and what ended that? |

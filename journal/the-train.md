@@ -22,7 +22,7 @@ It has the *turn*, and may land, when it meets no run that started before it. A 
 A `Turn` rides in `Check`, which a leader of 0.5 answers at once, so every turn comes at once there. A worker of 0.5 sends none, and races as it did.
 Each `Turn` has all that the leader needs, and a running check sends one at least every 2 s. So a new leader has the plan back by then. It has lost the history, and may start one check too many.
 
-**The line's order is the runs' serials.** That survives a failover, starves nobody, and puts a run that has already lost near the front, where what it holds is soon released.
+**The line's order is the runs' serials.** That starves nobody, and puts a run that has already lost near the front, where what it holds is soon released. A new leader's line is empty, so the first run to reach it has the turn, and the rest fall into that order behind it.
 A run that has started keeps its place, so an older one that comes later spoils no check. A waiter follows the nearest run that it meets, so a landing wakes one run and not all.
 
 ### Who meets whom

@@ -7,6 +7,7 @@
 # only the last id. So a late `resume` also undoes a `pause`. For every client, the fence is kept in the campaign's header, which `remove`
 # deletes, and queue/calls.go, removeCampaign, ignores the fence.
 # Repeats: 3 of 3. CONTROL=1 leaves out the stall.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/queue.sh"
 must by up --sequencers 1 --stores 1 --gateways 2 --workers 1

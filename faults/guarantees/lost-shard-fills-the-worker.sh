@@ -4,6 +4,7 @@
 # Cause (read): internal/worker/lifecycle/outage.go, interruptible. An attempt that may not be stopped keeps its slot.
 # Fix: let it give up the slot and keep its sandbox, as far as the worker's memory allows.
 # Repeats: 3 of 3. CONTROL=1 gives them six attempts.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/nodes.sh"
 must by up --sequencers 1 --stores 6 --gateways 1 --workers 1 --slots 2

@@ -12,6 +12,7 @@ if [ -z "${ROUND:-}" ]; then # about one cluster in five never shows it, for a r
 	for round in 1 2 3 4 5; do ROUND=$round "$0" || exit; done
 	exit 0
 fi
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 declare -A pid
 paused=

@@ -4,6 +4,7 @@
 # Does happen: it takes about twice as many. Every run still lands.
 # Cause: seats follow the workers' cores, so more attempts are open than the store can serve. Each lasts longer, and conflicts more.
 # CONTROL=1 runs 128 agents twice.
+# Lane: quiet
 . "$(dirname "$0")/../lib.sh"
 must by up --allow-inline --no-cgroups --sequencers 1 --stores 1 --gateways 1 --workers 8
 store=$(by status --json | jq '.nodes[] | select(.role == "store").pid')

@@ -967,3 +967,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`submit` can exit 0 before a check that fails](submit-exits-0-before-a-failed-check.md) | checks | open |
 | [Copies that get stuck early stall the last stores](stuck-copies-stall-the-last-stores.md) | stores | open |
 | [A simulated store showed no progress while it copied history](simulated-copy-shows-no-progress.md) | simulation | fixed |
+| [A large revert did its whole pass five times](large-revert-repeats-its-pass.md) | reservations | fixed |
+| [A follower of a run's output raced with its start](follower-races-a-starting-run.md) | workers | fixed |

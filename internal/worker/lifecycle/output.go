@@ -27,7 +27,7 @@ const (
 // Output is a run's output over all its attempts, with its tenant's secrets masked.
 // Past the limit its middle is dropped. It is safe for concurrent use.
 type Output struct {
-	secrets *runSecrets // set before anything is written
+	secrets *runSecrets // set under mu, before anything is written. Followers may come sooner
 
 	mu      sync.Mutex
 	shelf   shelf     // the first frames of the start
@@ -74,7 +74,12 @@ func (o *Output) shelve() {
 	}
 }
 
-func (o *Output) hide(tenant func() *api.Tenant) { o.secrets = newRunSecrets(tenant) }
+func (o *Output) hide(tenant func() *api.Tenant) {
+	hidden := newRunSecrets(tenant)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.secrets = hidden
+}
 
 func (o *Output) shelveIn(newFile func() (branch.Spill, error), share memorypool.Share) {
 	o.mu.Lock()

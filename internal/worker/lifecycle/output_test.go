@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -158,4 +159,17 @@ func TestLongOutputLeavesMemoryOrIsPaidFor(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The race detector is the judge of the lock.
+func TestOutputCanBeFollowedWhileItsRunIsAccepted(t *testing.T) {
+	o := &Output{}
+	var follower sync.WaitGroup
+	follower.Go(func() {
+		if early := o.Frames(0, nil); len(early.Frames) > 0 || early.Masked {
+			t.Errorf("a run that has not started has the output %v", early)
+		}
+	})
+	o.hide(func() *api.Tenant { return nil })
+	follower.Wait()
 }

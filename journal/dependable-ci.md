@@ -1,0 +1,16 @@
+# Dependable CI
+
+**Problem.** Three commits in a row passed `.ci/run` and then failed it, each in another test. [Fitting it into 20 minutes](quick-ci.md) had put four runnable threads on each core during the stage with the slowest nodes.
+
+| failure | cause | what was done |
+| --- | --- | --- |
+| `TestALargeRevertLandsAmongRivals` | [the product wasted work](bugs/large-revert-repeats-its-pass.md) | fixed, with the test unchanged |
+| `checks/train-survives-failover` | [the case assumed an order](bugs/train-case-assumes-an-order.md) | replaced |
+| `storage/verify-since-keeps-up-under-retain` | [the case raced its own pin](bugs/verify-case-races-its-own-pin.md) | replaced. It no longer judges speed |
+| any test with race-built nodes | [a data race](bugs/follower-races-a-starting-run.md) | fixed |
+
+**Chosen.** Lint, the packages' tests and the simulation share the machine, since they mostly compute. Each stage that starts real clusters then runs alone, and the busy lane runs two cases for every three cores.
+Five cases with little margin moved to the quiet lane: three in which a step has a few seconds, and two expected failures that a slow machine could turn into passes. Four more that had been suspected already wait at gates or for conditions.
+No test was dropped, no limit changed, and nothing is retried.
+
+The packages' tests run first by themselves, and the README's command then finds them in Go's cache. That keeps the end-to-end tests apart without a second definition of what the tests are.
