@@ -1274,7 +1274,11 @@ type ExecInputRequest struct {
 	// The input ends after data.
 	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	// Kill the command's process group instead.
-	Kill          bool `protobuf:"varint,6,opt,name=kill,proto3" json:"kill,omitempty"`
+	Kill bool `protobuf:"varint,6,opt,name=kill,proto3" json:"kill,omitempty"`
+	// The last reply's, if it had one. The input then ends only while that lasts, and otherwise the call must be repeated.
+	// So a caller that gives up on a write, and waits for its ticket to run out, knows that no late request will finish it.
+	// To get a ticket, leave last out of the first request.
+	Ticket        uint64 `protobuf:"varint,7,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1353,13 @@ func (x *ExecInputRequest) GetKill() bool {
 		return x.Kill
 	}
 	return false
+}
+
+func (x *ExecInputRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 type CommitRequest struct {
@@ -1496,6 +1507,9 @@ type BranchReply struct {
 	InputTaken uint64 `protobuf:"varint,4,opt,name=input_taken,json=inputTaken,proto3" json:"input_taken,omitempty"`
 	// ExecInput: it takes no more.
 	InputClosed bool `protobuf:"varint,5,opt,name=input_closed,json=inputClosed,proto3" json:"input_closed,omitempty"`
+	// ExecInput, for a write: the next request's ticket. It is of no effect ticket_ms after this reply has arrived.
+	Ticket   uint64 `protobuf:"varint,241,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	TicketMs uint32 `protobuf:"varint,242,opt,name=ticket_ms,json=ticketMs,proto3" json:"ticket_ms,omitempty"`
 	// Commit.
 	Conflict *BranchConflict `protobuf:"bytes,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// Exec: the branch has moved to another worker since the last command began. This says what was lost.
@@ -1571,6 +1585,20 @@ func (x *BranchReply) GetInputClosed() bool {
 		return x.InputClosed
 	}
 	return false
+}
+
+func (x *BranchReply) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *BranchReply) GetTicketMs() uint32 {
+	if x != nil {
+		return x.TicketMs
+	}
+	return 0
 }
 
 func (x *BranchReply) GetConflict() *BranchConflict {
@@ -5875,14 +5903,15 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1c\n" +
 	"\tread_file\x18\xf0\x01 \x01(\tR\breadFile\x12\x1e\n" +
 	"\n" +
-	"write_file\x18\xf1\x01 \x01(\tR\twriteFile\"\x8a\x01\n" +
+	"write_file\x18\xf1\x01 \x01(\tR\twriteFile\"\xa2\x01\n" +
 	"\x10ExecInputRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x12\n" +
-	"\x04kill\x18\x06 \x01(\bR\x04kill\"\x95\x01\n" +
+	"\x04kill\x18\x06 \x01(\bR\x04kill\x12\x16\n" +
+	"\x06ticket\x18\a \x01(\x04R\x06ticket\"\x95\x01\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12\x18\n" +
@@ -5891,14 +5920,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05heard\x18\x05 \x01(\bR\x05heard\x12\x14\n" +
 	"\x05mends\x18\x06 \x01(\bR\x05mends\"\x1e\n" +
 	"\fCloseRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf2\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa9\x03\n" +
 	"\vBranchReply\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
 	"\x06output\x18\x02 \x03(\v2\x1a.branchyard.v1.OutputFrameR\x06output\x12 \n" +
 	"\texit_code\x18\x03 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12\x1f\n" +
 	"\vinput_taken\x18\x04 \x01(\x04R\n" +
 	"inputTaken\x12!\n" +
-	"\finput_closed\x18\x05 \x01(\bR\vinputClosed\x129\n" +
+	"\finput_closed\x18\x05 \x01(\bR\vinputClosed\x12\x17\n" +
+	"\x06ticket\x18\xf1\x01 \x01(\x04R\x06ticket\x12\x1c\n" +
+	"\tticket_ms\x18\xf2\x01 \x01(\rR\bticketMs\x129\n" +
 	"\bconflict\x18\x06 \x01(\v2\x1d.branchyard.v1.BranchConflictR\bconflict\x12\x15\n" +
 	"\x05moved\x18\x82\x01 \x01(\tR\x05moved\x12\x1e\n" +
 	"\n" +

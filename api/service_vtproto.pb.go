@@ -419,6 +419,7 @@ func (m *ExecInputRequest) CloneVT() *ExecInputRequest {
 	r.Offset = m.Offset
 	r.Last = m.Last
 	r.Kill = m.Kill
+	r.Ticket = m.Ticket
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -482,6 +483,8 @@ func (m *BranchReply) CloneVT() *BranchReply {
 	r.Receipt = m.Receipt.CloneVT()
 	r.InputTaken = m.InputTaken
 	r.InputClosed = m.InputClosed
+	r.Ticket = m.Ticket
+	r.TicketMs = m.TicketMs
 	r.Conflict = m.Conflict.CloneVT()
 	r.Moved = m.Moved
 	r.TimeoutMs = m.TimeoutMs
@@ -2526,6 +2529,9 @@ func (this *ExecInputRequest) EqualVT(that *ExecInputRequest) bool {
 	if this.Kill != that.Kill {
 		return false
 	}
+	if this.Ticket != that.Ticket {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2634,6 +2640,12 @@ func (this *BranchReply) EqualVT(that *BranchReply) bool {
 		return false
 	}
 	if this.Masked != that.Masked {
+		return false
+	}
+	if this.Ticket != that.Ticket {
+		return false
+	}
+	if this.TicketMs != that.TicketMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5812,6 +5824,11 @@ func (m *ExecInputRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ticket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Kill {
 		i--
 		if m.Kill {
@@ -6014,6 +6031,20 @@ func (m *BranchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TicketMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TicketMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Ticket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticket))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Masked {
 		i--
@@ -10320,6 +10351,9 @@ func (m *ExecInputRequest) SizeVT() (n int) {
 	if m.Kill {
 		n += 2
 	}
+	if m.Ticket != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ticket))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10407,6 +10441,12 @@ func (m *BranchReply) SizeVT() (n int) {
 	}
 	if m.Masked {
 		n += 3
+	}
+	if m.Ticket != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ticket))
+	}
+	if m.TicketMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TicketMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14757,6 +14797,25 @@ func (m *ExecInputRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kill = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15334,6 +15393,44 @@ func (m *BranchReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Masked = bool(v != 0)
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketMs", wireType)
+			}
+			m.TicketMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TicketMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27845,6 +27942,25 @@ func (m *ExecInputRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kill = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28442,6 +28558,44 @@ func (m *BranchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Masked = bool(v != 0)
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketMs", wireType)
+			}
+			m.TicketMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TicketMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

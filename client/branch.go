@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -71,6 +72,7 @@ func (b *Branch) Read(ctx context.Context, path string, w io.Writer) error {
 
 // Write replaces a file of the branch by all of content, or creates it and its directories. It is a write like any
 // command's. The file stays as it is unless content ends without an error. After any error, it is safe to write again.
+// If the cluster is out of reach, an error waits a few seconds, until the write can no longer take effect.
 func (b *Branch) Write(ctx context.Context, path string, content io.Reader) error {
 	if content == nil {
 		return fmt.Errorf("%w: there is no content to write to %q", ErrInvalid, path)
@@ -95,15 +97,19 @@ func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, stdin io.Re
 	request.Id, request.Call, request.HasInput = b.ID, NewID(), stdin != nil
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	var ticketEnds atomic.Pointer[time.Time]
 	kill := sync.OnceFunc(func() {
 		killing, cancel := context.WithTimeout(context.WithoutCancel(ctx), killPatience)
 		defer cancel()
-		_, _ = unary(killing, b.client, service.ExecInput, &api.ExecInputRequest{Id: b.ID, Call: request.Call, Kill: true}) // its cause says more
+		_, err := unary(killing, b.client, service.ExecInput, &api.ExecInputRequest{Id: b.ID, Call: request.Call, Kill: true})
+		if end := ticketEnds.Load(); err != nil && end != nil {
+			time.Sleep(time.Until(*end))
+		}
 	})
 	defer context.AfterFunc(ctx, kill)() // a Write may be waiting
 	if stdin != nil {
 		go func() {
-			if err := b.feed(ctx, request.Call, stdin); err != nil {
+			if err := b.feed(ctx, request.Call, stdin, &ticketEnds); err != nil {
 				fail(fmt.Errorf("passing on the input: %w", err))
 			}
 		}()
@@ -130,8 +136,9 @@ func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, stdin io.Re
 		}
 		switch {
 		case err != nil:
+			fail(err) // which ends the input
 			kill()
-			return 0, cmp.Or(context.Cause(ctx), err)
+			return 0, context.Cause(ctx)
 		case reply.Receipt != nil:
 			return 0, &EndedError{reply.Receipt}
 		case reply.ExitCode != nil:
@@ -140,20 +147,23 @@ func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, stdin io.Re
 	}
 }
 
-// feed passes on input until it ends, or the command takes no more.
-func (b *Branch) feed(ctx context.Context, call string, input io.Reader) error {
+// feed passes on input until it ends, or the command takes no more. It notes when each of a write's tickets runs out.
+func (b *Branch) feed(ctx context.Context, call string, input io.Reader, ticketEnds *atomic.Pointer[time.Time]) error {
 	request, buffer := &api.ExecInputRequest{Id: b.ID, Call: call}, make([]byte, inputChunk)
-	for {
-		if len(request.Data) == 0 && !request.Last {
+	for ended := false; ; {
+		if len(request.Data) == 0 && !ended {
 			count, err := input.Read(buffer)
-			if request.Data, request.Last = buffer[:count], err == io.EOF; err != nil && !request.Last { // a wrapped one is from a source that broke off
+			if request.Data, ended = buffer[:count], err == io.EOF; err != nil && !ended { // a wrapped one is from a source that broke off
 				return err
 			}
 		}
+		request.Last = ended && ticketEnds.Load() != nil
 		reply, err := unary(ctx, b.client, service.ExecInput, request)
 		if err != nil || reply.InputClosed || reply.Receipt != nil {
 			return err
 		}
+		request.Ticket = reply.Ticket
+		ticketEnds.Store(new(time.Now().Add(time.Duration(reply.TicketMs) * time.Millisecond)))
 		if reply.InputTaken > request.Offset {
 			request.Data = request.Data[min(reply.InputTaken-request.Offset, uint64(len(request.Data))):]
 			request.Offset = reply.InputTaken

@@ -163,7 +163,7 @@ func TestBranchReadAndWrite(t *testing.T) {
 	c := up(t, oneOfEach...)
 	c.setPolicy("[[merge]]\npath = 'table'\nrule = 'lines'\n")
 	c.put("table", "1\n2\n3\n4\n5\n6\n", "open/key", "user: postgres\n", "closed/file", "hidden\n")
-	c.sh("ln -s open/key link; ln -s /proc/self/environ outside; chmod 750 table")
+	c.sh("ln -s open/key link; ln -s /proc/self/environ outside; chmod 750 table; ln -s .. open/up; touch readonly; chmod 444 readonly")
 	c.ok("tenant", "set", "default", "--secret", "PGUSER=postgres")
 	write := func(b openBranch, path string, content io.Reader) error {
 		command := b.command(t.Context(), "branch", "write", b.id, path)
@@ -203,8 +203,13 @@ func TestBranchReadAndWrite(t *testing.T) {
 	if err := write(b, "by/socket", strings.NewReader(c.ok("branch", "read", b.id, "open/key"))); err != nil {
 		t.Fatal(err)
 	}
+	c.prints("user: postgres\n", "branch", "read", b.id, "link")
+	if write(b, "outside", nil) == nil || write(b, "readonly", nil) == nil || write(b, "open/up/link", strings.NewReader("linked")) != nil {
+		t.Error("a write by the socket took links or permissions otherwise than one by the mount")
+	}
 	b.commit(0)
 	c.prints("user: postgres\n", "cat", "by/socket")
+	c.prints("linked", "cat", "open/key")
 
 	c.ok("tenant", "set", "red", "--read-prefix", "open", "--write-prefix", "open")
 	b = c.open("--tenant", "red")

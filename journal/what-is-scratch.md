@@ -11,4 +11,4 @@ A file lands if its lineage leads there through no path that has a file again. T
 | `mv a b; rm b`, and a new, ignored `b` | a program rewrote the file | [it is a new secret](bugs/ignored-name-stays-tracked.md) | it lands if `.gitignore` matches `a` too |
 | `ln a b; rm a` | a move | a build tree's link to a removed source | it lands, since only the other mistake loses a file |
 
-A file that is moved to an ignored name, while another regular file takes its old path, is still a backup. Nothing tells that from `sed -i.bak`.
+A file that is moved to an ignored name, while another regular file takes its old path, is still a backup. Nothing tells that from `sed -i.bak`. [Its name has since come to count.](bugs/moved-file-vanishes-when-its-path-is-reused.md)

@@ -969,3 +969,8 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A simulated store showed no progress while it copied history](simulated-copy-shows-no-progress.md) | simulation | fixed |
 | [A large revert did its whole pass five times](large-revert-repeats-its-pass.md) | reservations | fixed |
 | [A follower of a run's output raced with its start](follower-races-a-starting-run.md) | workers | fixed |
+| [A write that had failed landed over a later one](failed-write-lands-over-a-later-one.md) | workers | fixed |
+| [A dead program's journal undid a rival's row](dead-programs-journal-undoes-a-rival.md) | workers | fixed |
+| [A moved file vanished when its path was used again](moved-file-vanishes-when-its-path-is-reused.md) | workers | fixed |
+| [Python's `submit` lost what an exit would save](python-submit-loses-what-exit-would-save.md) | clients | fixed |
+| [`branch write` replaced a link in a branch with no mount](socket-only-branch-write-replaces-a-link.md) | workers | fixed |

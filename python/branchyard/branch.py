@@ -2,17 +2,15 @@
 
 from __future__ import annotations
 
-import contextlib
 import errno
-import gc
-import io
 import os
 import socket
 import stat
-import sys
 import threading
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple, Union
+
+from .writers import save_all
 
 Data = Union[str, bytes]
 Path = Union[str, "os.PathLike[str]"]
@@ -271,12 +269,12 @@ class Branch:
 
     def submit_or_refresh(self) -> Refreshed:
         """Declare the work done. If the commit is turned back, this is a refresh; otherwise the program is stopped."""
-        _flush_files()
+        save_all()
         return self._refreshed("submit_or_refresh")
 
     def submit_or_mend(self) -> Setback | None:
         """Like `submit_or_refresh`, but the program lives through its checks, and is told if one fails."""
-        _flush_files()
+        save_all()
         reply = self._call("submit_or_mend")
         if not reply:
             return None
@@ -308,12 +306,12 @@ class Branch:
         If the run has ended, the program is stopped or this returns nothing. Otherwise the branch has moved to
         a newer version and lost its writes to the stale paths: read those again, redo them and submit again.
         """
-        _flush_files()
+        save_all()
         return self._stale("submit")
 
     def submit_or_restart(self) -> bool:
         """Submit. After a conflict, return True with a fresh branch at a newer version."""
-        _flush_files()
+        save_all()
         return bool(self._call("submit_or_restart"))
 
     def stale(self) -> list[Stale]:
@@ -362,22 +360,6 @@ class Branch:
         if reply[0] != b"ok":
             raise OSError(getattr(errno, _text(reply[0]), errno.EIO), _text(reply[1]))
         return reply[1:]
-
-
-def _flush_files() -> None:
-    """Write out what Python holds for standard output and for open files, as exiting does."""
-    for stream in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
-        if stream is not None:
-            with contextlib.suppress(OSError, ValueError, AttributeError):  # closed, detached, or no stream at all
-                stream.flush()
-    for file in gc.get_objects():
-        if issubclass(type(file), (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)):
-            try:
-                regular = stat.S_ISREG(os.fstat(file.fileno()).st_mode) and file.writable()  # a pipe might block
-            except (OSError, ValueError, AttributeError):  # it is closed, or no file is beneath it
-                continue
-            if regular:
-                file.flush()
 
 
 def _text(field: bytes) -> str:

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import base64
-import contextlib
 import secrets
 import threading
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
@@ -36,6 +36,8 @@ class Execution:
         self._call, self._names = call, {"id": run, "call": secrets.token_hex(12)}
         self._taken, self._on_move = 0, on_move
         self._input_error: Exception | None = None
+        self._ticket: dict[str, str] = {}
+        self._ticket_ends, self._killed = 0.0, False
 
     def run(self, what: dict[str, Any], stdin: bytes | Iterable[bytes] | None, on_stdout: Listener | None,
             on_stderr: Listener | None) -> Completed:
@@ -79,14 +81,23 @@ class Execution:
     def _give(self, data: memoryview, last: bool) -> bool:
         """Say whether the command takes more."""
         while data or last:
-            reply = self._call("ExecInput", self._names | {
-                "offset": self._taken, "data": base64.b64encode(data[:INPUT_CHUNK]).decode(), "last": last})
+            if self._killed:
+                return False
+            reply = self._call("ExecInput", self._names | self._ticket | {
+                "offset": self._taken, "data": base64.b64encode(data[:INPUT_CHUNK]).decode(),
+                "last": last and self._ticket_ends > 0})
             if reply.get("inputClosed") or "receipt" in reply:
                 return False
+            self._ticket = {"ticket": reply["ticket"]} if "ticket" in reply else {}
+            self._ticket_ends = time.monotonic() + reply.get("ticketMs", 0) / 1e3
             taken = int(reply.get("inputTaken", self._taken))
             data, self._taken = data[taken - self._taken:], taken
         return True
 
     def _kill(self) -> None:
-        with contextlib.suppress(ClusterError):
+        """Once this returns, no request that is still on its way can finish a write."""
+        self._killed = True
+        try:
             self._call("ExecInput", self._names | {"kill": True})
+        except ClusterError:
+            time.sleep(max(0, self._ticket_ends - time.monotonic()))

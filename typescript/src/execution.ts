@@ -1,4 +1,5 @@
 // One command in an open branch. Every call names it by one random id and counts its bytes, so a call that is repeated does nothing.
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Calls, newId } from "./calls.js";
 import { BranchEnded } from "./errors.js";
 import type { Abortable } from "./transport.js";
@@ -26,14 +27,18 @@ export interface Completed {
 
 type What = { command: string[] } | { readFile: string } | { writeFile: string };
 
-/** After any error but BranchEnded, the command is killed. */
+/** What lets a write's input end, and when that runs out, by performance.now(). */
+interface Ticket { value: bigint; ends: number }
+
+/** After any error but BranchEnded, the command is killed, and no request that is still on its way can finish a write. */
 export async function execute(calls: Calls, id: string, what: What, options: ExecOptions): Promise<Completed> {
   const names = { id, call: newId() }, stdout: Uint8Array[] = [], stderr: Uint8Array[] = [];
   const { stdin, onStdout = (data) => stdout.push(data), onStderr = (data) => stderr.push(data) } = options;
   const stop = new AbortController(), abort = (): void => stop.abort(options.signal?.reason);
   options.signal?.throwIfAborted();
   options.signal?.addEventListener("abort", abort);
-  if (stdin !== undefined) feed(calls, names, stdin, stop.signal).catch((error: unknown) => stop.abort(error));
+  const ticket: Ticket = { value: 0n, ends: 0 };
+  if (stdin !== undefined) feed(calls, names, stdin, ticket, stop.signal).catch((error: unknown) => stop.abort(error));
   try {
     for (let received = 0n, onMove = options.onMove; ; ) {
       const reply = await calls.exec({ ...names, ...(received ? {} : what), hasInput: stdin !== undefined, received }, { signal: stop.signal });
@@ -52,7 +57,9 @@ export async function execute(calls: Calls, id: string, what: What, options: Exe
     }
   } catch (error) {
     if (!(error instanceof BranchEnded)) {
-      await calls.execInput({ ...names, kill: true }, { signal: AbortSignal.timeout(killPatienceMs) }).catch(() => {});
+      stop.abort();
+      await calls.execInput({ ...names, kill: true }, { signal: AbortSignal.timeout(killPatienceMs) })
+        .catch(() => sleep(Math.max(0, ticket.ends - performance.now())));
     }
     throw error;
   } finally {
@@ -62,12 +69,14 @@ export async function execute(calls: Calls, id: string, what: What, options: Exe
 }
 
 /** Passes on input until it ends, or the command takes no more. */
-async function feed(calls: Calls, names: { id: string; call: string }, input: Input, signal: AbortSignal): Promise<void> {
+async function feed(calls: Calls, names: { id: string; call: string }, input: Input, ticket: Ticket, signal: AbortSignal): Promise<void> {
   let offset = 0n;
   const give = async (data: Uint8Array, last: boolean): Promise<boolean> => {
     while (data.length > 0 || last) {
-      const reply = await calls.execInput({ ...names, offset, data: data.subarray(0, inputChunk), last }, { signal });
+      const part = { offset, data: data.subarray(0, inputChunk), last: last && ticket.ends > 0, ticket: ticket.value };
+      const reply = await calls.execInput({ ...names, ...part }, { signal });
       if (reply.inputClosed || reply.receipt) return false;
+      [ticket.value, ticket.ends] = [reply.ticket, performance.now() + reply.ticketMs];
       if (reply.inputTaken > offset) [data, offset] = [data.subarray(Number(reply.inputTaken - offset)), reply.inputTaken];
     }
     return true;

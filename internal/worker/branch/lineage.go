@@ -5,11 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
 )
 
 // A lineage says how a file of the workspace came to a path. Whatever file is there is then never scratch, just as at
-// a path that was committed, for as long as no path that it came by has a file again. If one has, it is only a backup.
+// a path that was committed, unless it is only a backup: it is named as one, and a path that it came by has a file again.
 type lineage struct {
 	// tracked is set once such a file has been put here. It came from origin, unless that is nil.
 	tracked bool
@@ -50,8 +51,8 @@ func (e *entry) isSpared() bool { return e.untilTold && !e.wasFile() && !e.index
 
 // isDisplaced reports whether another file of the workspace has a path that a tracked one came by.
 func (e *entry) isDisplaced() bool {
-	for !e.isHome() && e.origin != nil {
-		if e = e.origin; e.taken && e.file != nil {
+	for at := e; !at.isHome() && at.origin != nil; {
+		if at = at.origin; at.taken && at.file != nil && e.mayBackUp(at) {
 			return true
 		}
 	}
@@ -63,10 +64,27 @@ func (e *entry) supersedes(heir *entry) bool {
 	switch {
 	case !e.changed:
 		return !e.tracked
-	case e.file == nil, e.taken && !heir.follows:
+	case e.file == nil, e.taken && !heir.follows, !heir.mayBackUp(e):
 		return false
 	}
 	return !e.file.isLink() || heir.follows && !bytes.HasSuffix(e.file.own.memory, []byte(baseName(heir.path)))
+}
+
+// backupWords are those by which people and programs name a copy that they do not mean to keep.
+var backupWords = lazy.Regexp(`(?i)~|(^|[^a-z])(bak|bkp|backups?|old|orig|original|prev|previous|saved?|swp|te?mp|trash)($|[^a-z])`)
+
+// mayBackUp reports whether an entry's name is that of a backup of another. In doubt it is not, so its file lands.
+func (e *entry) mayBackUp(of *entry) bool {
+	extends := func(name, former string) bool {
+		const marks = ".#_"
+		return name != former && strings.HasPrefix(strings.TrimLeft(name, marks), strings.TrimLeft(former, marks))
+	}
+	names, former := strings.Split(e.path, "/"), strings.Split(of.path, "/")
+	for min(len(names), len(former)) > 1 && names[0] == former[0] {
+		names, former = names[1:], former[1:]
+	}
+	isNewWord := func(name string) bool { return !slices.Contains(former, name) && backupWords().MatchString(name) }
+	return e.follows || extends(names[0], former[0]) || extends(baseName(e.path), baseName(of.path)) || slices.ContainsFunc(names, isNewWord)
 }
 
 func (e *entry) comesFrom(other *entry) bool {

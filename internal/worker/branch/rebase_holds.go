@@ -126,7 +126,7 @@ func (r *rebase) dropUnfinished(u unfinished) error {
 // tellOfLocks follows move. No later call would show that a lock has stopped keeping anyone out.
 func (r *rebase) tellOfLocks(u unfinished) {
 	for _, d := range u.locked {
-		r.owe(d.name(), d.changedAt).note = lockNote(d.path)
+		r.owe(d.name(), d.changedAt).note += lockNote(d.path)
 		if old := r.old.left[d.path]; old != nil {
 			old.lockReported = true
 		}

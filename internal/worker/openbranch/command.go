@@ -53,6 +53,7 @@ type process struct {
 	feeding     sync.Mutex
 	taken       uint64
 	inputClosed bool
+	tickets     tickets
 }
 
 func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, reply *api.BranchReply) error {
@@ -214,11 +215,14 @@ func (p *process) feed(request *api.ExecInputRequest, deadline time.Time, reply 
 		_ = pipe.SetWriteDeadline(deadline) // the write fails too
 		written, err := pipe.Write(request.Data[had:])
 		p.taken += uint64(written)
-		if p.inputClosed = !errors.Is(err, os.ErrDeadlineExceeded) && (err != nil || request.Last); p.inputClosed {
+		if p.inputClosed = !errors.Is(err, os.ErrDeadlineExceeded) && (err != nil || request.Last && p.tickets.accept(request.Ticket)); p.inputClosed {
 			pipe.Close()
 		}
 	}
 	reply.InputTaken, reply.InputClosed = p.taken, p.inputClosed
+	if p.writesFile && !p.inputClosed {
+		p.tickets.issue(reply)
+	}
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"strings"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
@@ -183,11 +184,17 @@ func throughSocket(verb, name string) error {
 	if err != nil {
 		return err
 	}
+	var input bytes.Buffer
+	needs := uint32(syscall.S_IRUSR)
 	if verb == write {
-		var input bytes.Buffer
-		if err := takeInput(&input, limits.FileSize); err != nil {
-			return err
-		}
+		needs, err = syscall.S_IWUSR, takeInput(&input, limits.FileSize)
+	}
+	if err == nil {
+		name, err = resolve(branch, name, needs)
+	}
+	if err != nil {
+		return err
+	} else if verb == write {
 		return branch.WriteFile(name, input.Bytes())
 	}
 	data, err := branch.ReadFile(name)
@@ -195,4 +202,39 @@ func throughSocket(verb, name string) error {
 		_, err = os.Stdout.Write(data)
 	}
 	return err
+}
+
+var errEscapes = errors.New("a link leads out of the workspace")
+
+// resolve follows the links in a name, as no typed call does. A file that is there must have a permission bit.
+func resolve(branch *agent.Client, name string, needs uint32) (reached string, err error) {
+	for rest, links := strings.Split(name, "/"), 0; len(rest) > 0; {
+		next := path.Join(".", reached, rest[0])
+		if rest = rest[1:]; next == ".." {
+			return "", errEscapes
+		} else if next == "." {
+			reached = ""
+			continue
+		}
+		info, err := branch.Stat(next)
+		switch kind := info.Mode & agent.ModeType; {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return "", err
+		case kind == agent.ModeFile && len(rest) > 0:
+			return "", syscall.ENOTDIR
+		case kind == agent.ModeFile && info.Mode&needs == 0:
+			return "", syscall.EACCES
+		case kind != agent.ModeLink:
+			reached = next
+			continue
+		}
+		target, err := branch.ReadFile(next)
+		if links++; err != nil || links > maxLinks {
+			return "", cmp.Or(err, error(syscall.ELOOP))
+		} else if path.IsAbs(string(target)) {
+			return "", errEscapes
+		}
+		rest = append(strings.Split(string(target), "/"), rest...)
+	}
+	return reached, nil
 }
