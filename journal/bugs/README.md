@@ -974,3 +974,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A moved file vanished when its path was used again](moved-file-vanishes-when-its-path-is-reused.md) | workers | fixed |
 | [Python's `submit` lost what an exit would save](python-submit-loses-what-exit-would-save.md) | clients | fixed |
 | [`branch write` replaced a link in a branch with no mount](socket-only-branch-write-replaces-a-link.md) | workers | fixed |
+| [Long and wide runs piled up](wide-runs-pile-up.md) | reservations | fixed, but they still wait long |
+| [One lost race cost a run its time limit](losing-once-costs-the-time-limit.md) | reservations | fixed |

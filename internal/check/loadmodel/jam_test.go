@@ -43,7 +43,7 @@ func (j jam) Runs() iter.Seq2[*trace.Run, error] {
 
 func TestReadersAndTheWritersOfTheirFilesBothGetTheirShares(t *testing.T) {
 	for _, everyMs := range []int64{67, 17} {
-		s := defaults()
+		s := quickReads()
 		s.judge = true
 		r := playChecked(t, s, jam{everyMs: everyMs})
 		if !r.allLanded() || r.maxAborts > 1 || r.shares.ShortWindows > 0 {
