@@ -38,6 +38,10 @@ func (f *fake) next(id string) (err error) {
 	return err
 }
 
+func (*fake) GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error) {
+	return nil, connect.NewError(connect.CodeNotFound, errors.New("no such key"))
+}
+
 func (*fake) Ping(context.Context, *api.Empty) (*api.Caller, error) { return &api.Caller{}, nil }
 
 func (f *fake) Run(_ context.Context, request *api.RunRequest) (*api.RunResult, error) {

@@ -3,13 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"strings"
-	"syscall"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,13 +33,14 @@ type ExportReport struct {
 	Bytes   uint64 `json:"bytes"`
 	// Skipped lists, quoted as by api.QuotePath, the files that git could take for its own, such as those under .GIT.
 	Skipped []string `json:"skipped,omitempty"`
-	// Unnoted says why the export could not be noted, if so. ImportDir then takes the folder for any other.
+	// Unnoted says why the export could not be noted, if so. ImportDir then has no record of the folder.
 	Unnoted string `json:"unnoted,omitempty"`
 }
 
 // ExportDir writes one snapshot's files into a folder, which it creates if need be. It replaces files of the
 // same names and leaves others. No path or link, in the workspace or the folder, can make it write outside.
-// It notes in the user's state folder what it wrote, and in the cluster that it did, so that ImportDir undoes no later commit.
+// It notes in the user's state folder what it wrote, so that ImportDir can tell what has been changed since.
+// If it fails, each file is whole, and either the old one or the new.
 // It writes nothing under .git, in any mix of cases, and fails if the folder has a file or a link in a directory's place.
 func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOptions) (*ExportReport, error) {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
@@ -51,30 +51,30 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 		return nil, err
 	}
 	defer root.Close()
-	options.Path = strings.TrimSuffix(options.Path, "/")
-	e := &exporter{root: root, options: options, written: map[string]bool{}, checked: map[string]bool{".": true, "/": true}, small: map[string][]*api.File{}}
-	e.sent.files = map[string]exported.File{}
+	history, err := c.lineage(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	options.Path = cleanDir(options.Path)
+	e := &exporter{root: root, options: options, seen: map[string]bool{}, checked: map[string]bool{".": true, "/": true}, small: map[string][]*api.File{}}
+	e.history, e.done.Written = history, map[string]exported.File{}
 	var writing context.Context
 	e.writers, writing = errgroup.WithContext(ctx)
 	e.writers.SetLimit(diskParallelism)
 	e.report.Version, err = c.export(writing, &api.ExportRequest{Path: api.QuotePath(options.Path), At: options.At}, e.receive)
+	if err == nil {
+		err = e.begin(false)
+	}
 	e.flush()
-	if e.large != nil {
-		e.large.Close()
+	e.large.discard()
+	if err = cmp.Or(e.writers.Wait(), err); e.record != nil {
+		e.done.Version, e.done.Whole = e.report.Version, e.done.Whole && err == nil
+		if err := e.record.EndExport(e.done); err != nil {
+			e.report.Unnoted = err.Error()
+		}
 	}
-	if err := cmp.Or(e.writers.Wait(), err); err != nil {
+	if err != nil {
 		return nil, err
-	}
-	var errInCluster error
-	header, from := exported.Header{Cluster: c.unsettled.cluster, Version: e.report.Version, Whole: true}, options.Path
-	if _, oneFile := e.sent.files[from]; oneFile {
-		header.Whole, from = false, exported.Parent(from)
-	} else {
-		exported.Mark(dir, from, header)
-		_, errInCluster = c.exports(ctx, &api.ExportsRequest{Path: api.QuotePath(from), Note: &header.Version})
-	}
-	if err := cmp.Or(exported.Record(dir, from, header, e.sent.files), errInCluster); err != nil {
-		e.report.Unnoted = err.Error()
 	}
 	return &e.report, nil
 }
@@ -85,55 +85,72 @@ type exporter struct {
 	options ExportOptions
 	writers *errgroup.Group
 	report  ExportReport
-	sent    tally
-	written map[string]bool // a stream that is started again repeats them
+	seen    map[string]bool // a stream that is started again repeats them
 	checked map[string]bool // directories that are not links, and whether they were there already
+
+	history *exported.History
+	record  *exported.Record
+	mutex   sync.Mutex
+	done    exported.Export
 
 	small map[string][]*api.File // by directory, with only their names as paths
 	bytes int
-	large *os.File
-	// The current file is one that is left out.
-	skipping bool
+	// large is nil if the current file is small, or is left out.
+	large *part
+}
+
+// begin takes up the folder's record, before anything is written.
+func (e *exporter) begin(oneFile bool) error {
+	if e.record != nil {
+		return nil
+	}
+	folder := exported.Folder{Path: e.root.Name(), Dir: e.options.Path, History: e.history}
+	if oneFile {
+		folder.Dir = exported.Parent(folder.Dir)
+		if record, err := folder.Read(); err != nil {
+			return err
+		} else if record.IsForeign() { // the notes of its subfolders are void too, and must stay so
+			folder.Subfolders, _, _ = survey(folder.Path)
+		}
+	} else {
+		folder.Subfolders, e.done.Found, e.done.Whole = survey(folder.Path)
+	}
+	var err error
+	e.record, err = folder.BeginExport()
+	return err
 }
 
 func (e *exporter) receive(file *api.File) error {
-	if file.Entry == nil && e.skipping {
-		return nil
-	} else if file.Entry == nil {
-		e.sent.more(file.Data)
-		_, err := e.large.Write(file.Data)
-		return err
+	if file.Entry == nil {
+		return e.more(file.Data)
 	}
-	if e.large != nil {
-		err := e.large.Close()
-		if e.large = nil; err != nil {
-			return err
-		}
+	e.large.discard()
+	e.large = nil
+	name, err := api.UnquotePath(file.Entry.Path)
+	if err == nil {
+		err = e.begin(name == e.options.Path)
 	}
-	full, err := api.UnquotePath(file.Entry.Path)
 	if err != nil {
 		return err
 	}
-	name := full
 	if name == e.options.Path {
 		name = path.Base(name)
 	} else if e.options.Path != "" {
 		name = strings.TrimPrefix(name, e.options.Path+"/")
 	}
+	repeated := e.seen[name]
+	e.seen[name] = true
 	// Git would obey such a file, and run its commands. Some file systems ignore case.
-	if e.skipping = gitignore.InGitDir(strings.ToLower(name)); e.skipping {
-		if !e.written[name] {
-			e.written[name], e.report.Skipped = true, append(e.report.Skipped, file.Entry.Path)
+	if gitignore.InGitDir(strings.ToLower(name)) || isOwnName(name) {
+		if !repeated {
+			e.report.Skipped = append(e.report.Skipped, file.Entry.Path)
 		}
 		return nil
 	}
 	if _, err := e.checkDir(path.Dir(name)); err != nil {
 		return err
 	}
-	e.sent.begin(full, file)
-	repeated := e.written[name]
 	if !repeated {
-		e.written[name] = true
 		e.report.Files++
 		e.report.Bytes += file.Entry.Size
 	}
@@ -141,7 +158,7 @@ func (e *exporter) receive(file *api.File) error {
 		if err := e.root.MkdirAll(path.Dir(name), 0o777); err != nil {
 			return err
 		}
-		e.large, err = create(e.root, name, file)
+		e.large, err = beginPart(e.root, name, file)
 		return err
 	}
 	if !repeated {
@@ -152,6 +169,28 @@ func (e *exporter) receive(file *api.File) error {
 		}
 	}
 	return nil
+}
+
+// more goes on with a large file.
+func (e *exporter) more(data []byte) error {
+	large := e.large
+	if large == nil {
+		return nil
+	} else if err := large.write(data); err != nil || large.missing > 0 {
+		return err
+	}
+	e.large = nil
+	return e.finish(large, large.name)
+}
+
+func (e *exporter) finish(p *part, name string) error {
+	file, err := p.finish()
+	if err == nil {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.done.Written[name] = file
+	}
+	return err
 }
 
 // checkDir fails if the folder has a link where the snapshot has this directory or one above it. Files would land wherever that leads.
@@ -173,7 +212,7 @@ func (e *exporter) checkDir(dir string) (existed bool, err error) {
 func (e *exporter) flush() {
 	for dir, files := range e.small {
 		e.writers.Go(func() error {
-			if err := writeAll(e.root, dir, files); err != nil {
+			if err := e.writeAll(dir, files); err != nil {
 				return fmt.Errorf("in %q: %w", path.Join(e.root.Name(), dir), err)
 			}
 			return nil
@@ -186,55 +225,23 @@ func (e *exporter) flush() {
 	}
 }
 
-func writeAll(root *os.Root, name string, files []*api.File) error {
-	if err := root.MkdirAll(name, 0o777); err != nil {
+func (e *exporter) writeAll(name string, files []*api.File) error {
+	if err := e.root.MkdirAll(name, 0o777); err != nil {
 		return err
 	}
-	dir, err := root.OpenRoot(name)
+	dir, err := e.root.OpenRoot(name)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
 	for _, file := range files {
-		if file.Entry.Mode&syscall.S_IFMT == syscall.S_IFLNK {
-			err = replace(dir, file.Entry.Path, func() error { return dir.Symlink(string(file.Data), file.Entry.Path) })
-		} else {
-			var handle *os.File
-			if handle, err = create(dir, file.Entry.Path, file); err == nil {
-				err = handle.Close()
-			}
+		p, err := beginPart(dir, file.Entry.Path, file)
+		if err == nil {
+			err = e.finish(p, path.Join(name, p.name))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// create makes a new file, so that it never writes through a link, and writes the data at hand.
-func create(dir *os.Root, name string, file *api.File) (handle *os.File, err error) {
-	err = replace(dir, name, func() error {
-		// O_NONBLOCK saves system calls, as in readSmall.
-		handle, err = dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o600)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	_, err = handle.Write(file.Data)
-	if err := cmp.Or(err, handle.Chmod(fs.FileMode(file.Entry.Mode).Perm())); err != nil {
-		handle.Close()
-		return nil, err
-	}
-	return handle, nil
-}
-
-func replace(dir *os.Root, name string, create func() error) error {
-	if err := create(); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	if err := dir.Remove(name); err != nil {
-		return err
-	}
-	return create()
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client/internal/exported"
 )
 
 // ImportOptions configures ImportDir.
@@ -20,7 +21,7 @@ type ImportOptions struct {
 	Prefix string
 	// Delete removes the files under Prefix that the folder lacks.
 	Delete bool
-	// Overwrite imports a folder that was exported like any other, though that undoes the commits since.
+	// Overwrite makes each path as the folder has it, though that undoes commits.
 	Overwrite bool
 	// Ignored lists files and directories of the folder that git ignores. They are skipped.
 	Ignored map[string]bool
@@ -34,13 +35,13 @@ type ImportOptions struct {
 type ImportReport struct {
 	*api.ImportResult
 	Skipped []Skipped
-	// Replaced has the files that a run or someone else had last changed, if nothing showed whether the folder knew of that.
-	Replaced []Replaced
 	// Repeated says that the result is that of an earlier import with the id, and that this one changed nothing.
 	Repeated bool
-	// Outdated says that the conflicts are with commits made since the folder was exported, so trying again cannot help.
+	// Outdated says that the conflicts are with commits made before the import began, so trying again cannot help.
 	Outdated bool
-	// Unnoted says why the import could not be added to the note of the folder's export, if so.
+	// Unrecorded says, of such conflicts, that nothing shows whether the folder or the workspace has changed at some.
+	Unrecorded bool
+	// Unnoted says why the import could not be added to the folder's record, if so.
 	Unnoted string
 }
 
@@ -52,8 +53,11 @@ type Skipped struct {
 
 // ImportDir lands a folder's files, permissions and symbolic links as one commit. It follows no link,
 // and sends no file that the workspace already has. If other commits change any of its paths meanwhile,
-// nothing lands, and the report's receipt names them all. For a folder that ExportDir wrote, or a copy of one, that goes for every
-// commit since then, but a path that has not been changed in the folder is only skipped.
+// nothing lands, and the report's receipt names them all.
+//
+// It lands only what has been changed in the folder since this user last exported or imported it. A path that only
+// commits have changed is skipped, and one that both have is a conflict. Any other folder, even a copy, can fill an empty
+// directory, or add files that the history shows to be new. Every other difference is then a conflict.
 func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOptions) (*ImportReport, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
@@ -62,41 +66,67 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 	defer root.Close()
 	ctx, release := context.WithCancel(ctx)
 	defer release()
-	local := &tree{root: root, options: options, left: map[string]bool{}}
+	options.Prefix = cleanDir(options.Prefix)
+	local := &tree{root: root, options: options, left: map[string]bool{}, sent: map[string]exported.File{}}
 	base, err := c.readBothSides(ctx, local)
 	if err != nil {
 		return nil, err
 	}
-	since, err := c.compareWithExport(ctx, local, base)
+	plan, err := c.planFolder(ctx, local, base)
 	if err != nil {
 		return nil, err
 	}
-	header := &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base, Conflicts: since.conflicts}
-	files := local.changes
-	if len(since.conflicts) > 0 {
-		files = func(func(File, error) bool) {}
+	used, err := c.isUsed(ctx, options.ID)
+	if err != nil {
+		return nil, err
 	}
-	result, err := c.Import(ctx, header, files)
-	if err == nil && result.Receipt.GetReason() == api.ReasonConflict {
-		nameGivenConflicts(result.Receipt, header)
-		err = c.nameEveryConflict(ctx, local, result.Receipt)
-	}
+	result, err := c.importTree(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
 	result.Unchanged += local.unchanged.Load()
 	slices.SortFunc(local.skipped, func(a, b Skipped) int { return cmp.Compare(a.Path, b.Path) })
-	report := &ImportReport{ImportResult: result, Skipped: local.skipped, Outdated: len(since.conflicts) > 0}
+	report := &ImportReport{ImportResult: result, Skipped: local.skipped, Outdated: len(plan.conflicts) > 0, Unrecorded: plan.unrecorded}
 	if result.Receipt.GetOutcome() == api.Committed {
-		report.Repeated = result.Receipt.Version <= base
-		if !report.Repeated {
-			report.Replaced = local.replaced(result.Receipt)
-		}
-		if err := since.advance(ctx, c, local, base, result.Receipt.Version); err != nil {
+		report.Repeated = used || report.Outdated || result.Receipt.Version <= base
+		if err := plan.note(ctx, result.Receipt, report.Repeated); err != nil {
 			report.Unnoted = err.Error()
 		}
 	}
 	return report, nil
+}
+
+// isUsed reports whether a run has an id, even one that is still live.
+func (c *Client) isUsed(ctx context.Context, id string) (bool, error) {
+	if id == "" {
+		return false, nil
+	}
+	_, err := unary(ctx, c, service.GetRun, &api.GetRunRequest{Id: id})
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid) { // the import is told what is wrong
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// sentConflicts is more than a receipt keeps.
+const sentConflicts = 1000
+
+// importTree sends the plan's changes, or else its conflicts, so that those get a receipt too.
+func (c *Client) importTree(ctx context.Context, plan *folderPlan) (*api.ImportResult, error) {
+	options, files := plan.local.options, plan.local.changes
+	header := &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &plan.base}
+	var conflicts []string
+	for _, name := range plan.conflicts {
+		conflicts, files = append(conflicts, api.QuotePath(name)), func(func(File, error) bool) {}
+	}
+	header.Conflicts = conflicts[:min(len(conflicts), sentConflicts)]
+	result, err := c.Import(ctx, header, files)
+	if err == nil && result.Receipt.GetReason() == api.ReasonConflict {
+		header.Conflicts = conflicts
+		nameGivenConflicts(result.Receipt, header)
+		err = c.nameEveryConflict(ctx, plan.local, result.Receipt)
+	}
+	return result, err
 }
 
 // readBothSides lists a folder, and the workspace at the version that it returns.

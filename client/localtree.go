@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"maps"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/branchyard/branchyard/client/internal/exported"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -35,14 +37,14 @@ type tree struct {
 	unchanged atomic.Uint64
 	// left has the workspace paths that the import neither sets nor depends on.
 	left map[string]bool
-	// overwritten has the last commit of each path that the import changes, if nothing shows whether the folder knew of it.
-	overwritten map[string]*lastCommit
 
 	mutex   sync.Mutex
 	dirs    []string
 	groups  []fileGroup
 	total   int
 	skipped []Skipped
+	// sent has what was read for each workspace path, whether or not the workspace had it.
+	sent map[string]exported.File
 }
 
 type fingerprint struct {
@@ -92,6 +94,7 @@ func (f *tree) sort(dir string, entries []fs.DirEntry) (children []string) {
 		switch name := path.Join(dir, entry.Name()); {
 		case entry.Name() == ".git":
 			f.skipped = append(f.skipped, Skipped{name, "git's own data"})
+		case isOwnName(name) && !entry.IsDir():
 		case f.options.Ignored[name]:
 			f.skipped = append(f.skipped, Skipped{name, "git ignores it"})
 		case entry.IsDir():
@@ -208,8 +211,11 @@ func (f *tree) isIgnored(name string) bool {
 			return true
 		}
 	}
-	return false
+	return isOwnName(name)
 }
+
+// isOwnName reports whether a file has a name that is kept for a folder's mark, and for parts of an export.
+func isOwnName(name string) bool { return strings.HasPrefix(path.Base(name), exported.OwnPrefix) }
 
 func (f *tree) load(group fileGroup) (files []File, err error) {
 	dir, err := f.root.OpenRoot(group.dir)
@@ -234,7 +240,7 @@ func (f *tree) load(group fileGroup) (files []File, err error) {
 		if err != nil {
 			return nil, err
 		}
-		same, err := f.isPresent(file)
+		same, err := f.weigh(&file)
 		if err != nil {
 			return nil, err
 		}
@@ -271,16 +277,48 @@ func readSmall(dir *os.Root, name string, file *File, room int64) error {
 	return nil
 }
 
-func (f *tree) isPresent(file File) (bool, error) {
-	known, ok := f.present[file.Path]
-	if !ok || known.mode != file.Mode {
-		return false, nil
+// weigh reports whether the workspace has a file already, and sees that its content is noted as it is sent.
+func (f *tree) weigh(file *File) (same bool, err error) {
+	name, mode, open := file.Path, file.Mode, file.Open
+	note := func(sum []byte) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.sent[name] = exported.FileOf(mode, sum)
 	}
-	if file.Open == nil {
-		return sha256.Sum256(file.Data) == known.hash, nil
+	known := f.present[name]
+	var sum [sha256.Size]byte
+	if open == nil {
+		sum = sha256.Sum256(file.Data)
+	} else if known.mode == mode {
+		sum, err = hashOf(open)
 	}
-	hash, err := hashOf(file.Open)
-	return hash == known.hash, err
+	if same = known.mode == mode && known.hash == sum; same || open == nil {
+		note(sum[:])
+	} else {
+		file.Open = func() (io.ReadCloser, error) {
+			content, err := open()
+			return &hashingReader{content, sha256.New(), note}, err
+		}
+	}
+	return same, err
+}
+
+// A hashingReader gives done the sum of what was read, when it is closed.
+type hashingReader struct {
+	io.ReadCloser
+	hash hash.Hash
+	done func(sum []byte)
+}
+
+func (r *hashingReader) Read(data []byte) (int, error) {
+	count, err := r.ReadCloser.Read(data)
+	r.hash.Write(data[:count])
+	return count, err
+}
+
+func (r *hashingReader) Close() error {
+	r.done(r.hash.Sum(nil))
+	return r.ReadCloser.Close()
 }
 
 func hashOf(open func() (io.ReadCloser, error)) ([sha256.Size]byte, error) {

@@ -162,16 +162,16 @@ func (w *checkedWriter) work() {
 			who.try(append([]string{"append", prefix + "/log.conf", "line"}, flags[2:]...)...)
 		case 4:
 			w.locally(w.folder, change)
-			do("import", w.folder, "--prefix", prefix, "--delete")
+			do("import", w.folder, "--prefix", prefix, "--delete", "--overwrite")
 		case 5:
 			w.locally(w.folder, change)
-			_, _ = w.library.ImportDir(w.red.t.Context(), w.folder, client.ImportOptions{ID: id, Tenant: "red", Prefix: prefix, Delete: true})
+			_, _ = w.library.ImportDir(w.red.t.Context(), w.folder, client.ImportOptions{ID: id, Tenant: "red", Prefix: prefix, Delete: true, Overwrite: true})
 		case 6, 7:
 			w.locally(w.repository, change+"; git add -A; git -c user.name=a -c user.email=a@example.com commit -q --allow-empty -m "+id)
 			flags = flags[2:] // so that it may merge again
 			do("import", w.repository, "--prefix", prefix+"-git")
 		case 8:
-			if got := w.red.try("import", writeFiles(w.red.t, "a.txt", "bad"), "--prefix", prefix); got.code == 0 {
+			if got := w.red.try("import", writeFiles(w.red.t, "a.txt", "bad"), "--prefix", prefix, "--overwrite"); got.code == 0 {
 				w.red.t.Errorf("an import that fails the required check has landed: %v", got)
 			}
 		}

@@ -3,8 +3,6 @@ package e2e
 import (
 	"cmp"
 	"flag"
-	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 )
 
 var storySeed = flag.Uint64("story-seed", 1, "the seed of the generated stories of requests, or 0 for a fresh one")
@@ -41,76 +40,6 @@ func setOrDelete(files map[string]string, path, content string) {
 	}
 }
 
-// Runs and a person change the same few files. The model is a merge of three sides, file by file.
-func TestAnExportedFolderLandsOnlyItsOwnEdits(t *testing.T) {
-	c, random := up(t, oneOfEach...), storyRandom(t)
-	c.setPolicy("[[merge]]\npath = 'log'\nrule = 'append'\n")
-	c.ok("retain", "2")
-	paths := []string{"a", "b", "log", "sub/c", "sub/d"}
-	c.put("a", "0\n", "log", "0\n", "sub/c", "0\n", "sub/stays", "0\n")
-	folder, head, base, local := filepath.Join(t.TempDir(), "copy"), c.workspaceFiles(), map[string]string{}, map[string]string{}
-	export := func(dir string) {
-		c.ok("export", filepath.Join(folder, dir), "--path", dir)
-		for path, content := range head {
-			if strings.HasPrefix(path, dir) {
-				base[path], local[path] = content, content
-			}
-		}
-		maps.DeleteFunc(base, func(path, _ string) bool { return strings.HasPrefix(path, dir) && local[path] == "" })
-	}
-	export("")
-	for step := range 120 {
-		path, content := pick(random, paths...), pick(random, "", "1\n", "2\n", fmt.Sprintln("step", step))
-		switch action := random.IntN(20); {
-		case action < 5 && path == "log":
-			c.ok("append", path, "more")
-			head[path] += "more\n"
-		case action < 5:
-			c.sh(`printf "$C" > $P; [ -s $P ] || rm $P`, "-e", "C="+content, "-e", "P="+path)
-			setOrDelete(head, path, content)
-		case action < 10:
-			if setOrDelete(local, path, content); content == "" {
-				_ = os.Remove(filepath.Join(folder, path)) // it may be missing already
-			} else if err := os.WriteFile(filepath.Join(folder, path), []byte(content), 0o644); err != nil {
-				t.Fatal(err)
-			}
-		case action < 12:
-			export("")
-		case action < 13:
-			moved := fmt.Sprint(folder, step)
-			if err := os.Rename(folder, moved); err != nil {
-				t.Fatal(err)
-			}
-			folder = moved
-		default:
-			dir, deletes, overwrites := pick(random, "", "", "sub"), random.IntN(2) == 0, random.IntN(5) == 0
-			var conflicts, settled []string
-			for _, path := range paths {
-				switch {
-				case !strings.HasPrefix(path, dir) || local[path] == "" && (!deletes || head[path] == ""):
-				case overwrites || local[path] == head[path] || head[path] == base[path]:
-					settled = append(settled, path)
-				case local[path] != base[path]:
-					conflicts = append(conflicts, path)
-				}
-			}
-			got := c.try("import", filepath.Join(folder, dir), "--prefix", dir, fmt.Sprint("--delete=", deletes), fmt.Sprint("--overwrite=", overwrites))
-			if got.code != min(len(conflicts), 1) || slices.ContainsFunc(conflicts, func(p string) bool { return !strings.Contains(got.stderr, "lost "+p) }) {
-				t.Fatalf("step %d: the conflicts are %q, and the import gave %+v\nbase %q\nfolder %q\nhead %q", step, conflicts, got, base, local, head)
-			}
-			for _, path := range settled {
-				if len(conflicts) == 0 {
-					setOrDelete(head, path, local[path])
-					setOrDelete(base, path, local[path])
-				}
-			}
-			if files := c.workspaceFiles(); !maps.Equal(files, head) {
-				t.Fatalf("step %d: after %+v the workspace has %q, and should have %q", step, got, files, head)
-			}
-		}
-	}
-}
-
 func TestAnExportsNoteCountsOnlyWhereItsFilesCameFrom(t *testing.T) {
 	c := up(t, oneOfEach...)
 	c.put("docs/parser", "broken\n", "docs/manual", "draft\n")
@@ -121,6 +50,12 @@ func TestAnExportsNoteCountsOnlyWhereItsFilesCameFrom(t *testing.T) {
 	c.sh("echo mended > docs/parser; ln -sf manual docs/link; chmod +x docs/manual")
 	contains(t, c.ok("import", outer), "skipped docs/parser", "skipped docs/link", "skipped docs/manual")
 	c.prints("mended\n", "cat", "docs/parser")
+	slashed := t.TempDir()
+	succeeds(c.library().ExportDir(t.Context(), slashed, client.ExportOptions{Path: "docs/"}))(t)
+	shell(t, slashed, "echo final > manual")
+	succeeds(c.library().ImportDir(t.Context(), slashed, client.ImportOptions{Prefix: "docs/"}))(t)
+	c.prints("final\n", "cat", "docs/manual")
+	c.sh("echo draft > docs/manual")
 	c.ok("import", folder, "--prefix", "copy")
 	c.prints("broken\n", "cat", "copy/parser")
 	c.ok("backup", archive)
@@ -140,6 +75,33 @@ func TestAnExportsNoteCountsOnlyWhereItsFilesCameFrom(t *testing.T) {
 	if err := cmp.Or(os.RemoveAll(folder), os.Mkdir(folder, 0o755), os.WriteFile(filepath.Join(folder, "parser"), []byte("broken\n"), 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	c.ok("import", folder, "--prefix", "docs")
+	contains(t, c.exits(1, "import", folder, "--prefix", "docs").stderr, "docs/parser", "--overwrite")
+	c.prints("mended\n", "cat", "docs/parser")
+	c.ok("import", folder, "--prefix", "docs", "--overwrite")
 	c.prints("broken\n", "cat", "docs/parser")
+}
+
+// The reservation keeps the first import live while the folder is edited, and the second is sent under the same id.
+func TestAnImportThatRepeatsALiveOneLeavesItsEditToTheNext(t *testing.T) {
+	c := up(t, oneOfEach...)
+	folder, library := writeFiles(t, "a", "0\n", "b", "0\n"), c.library()
+	succeeds(library.ImportDir(t.Context(), folder, client.ImportOptions{}))(t)
+	holder := c.open("--reserve", "a")
+	c.ok("branch", "exec", holder.id, "--", "cat", "a")
+	shell(t, folder, "echo 1 > a")
+	first := make(chan error, 1)
+	go func() {
+		_, err := library.ImportDir(t.Context(), folder, client.ImportOptions{ID: "once"})
+		first <- err
+	}()
+	eventually(t, "the import waits", func() bool { return strings.Contains(c.ok("reservations"), "parked") })
+	shell(t, folder, "echo 2 > b")
+	release := func(int, int) { c.try("branch", "close", holder.id) }
+	if report := succeeds(library.ImportDir(t.Context(), folder, client.ImportOptions{ID: "once", Progress: release}))(t); !report.Repeated {
+		t.Errorf("the second import was not reported as a repeat: %+v", report)
+	}
+	c.must(<-first)
+	c.prints("0\n", "cat", "b")
+	succeeds(library.ImportDir(t.Context(), folder, client.ImportOptions{}))(t)
+	c.prints("2\n", "cat", "b")
 }

@@ -150,7 +150,7 @@ var gitCases = map[string]string{
 		by revert one; is 'a b d' by ls; by revert two; is 'a b' by ls; by import r.git --id again; is 'a b c d' by ls
 		by revert again; by revert zero; is '' by ls; by import r.git; is 'a b c d' by ls`,
 	"a revert under a later import": `by import r; commit 'echo 1 > c'; r archive HEAD --prefix=files/ | tar x
-		by import files --id one -m "Git-Commit: $(r rev-parse HEAD)"; by context put private/default/git-import "$(r rev-parse HEAD)"
+		by import files --overwrite --id one -m "Git-Commit: $(r rev-parse HEAD)"; by context put private/default/git-import "$(r rev-parse HEAD)"
 		commit 'echo 1 > d'; by import r; by revert one; is 'a b d' by ls; commit 'echo 1 > e'; by import r; is 'a b c d e' by ls`,
 	"the first stored format": `r update-index --add --cacheinfo "160000,$(r rev-parse HEAD),lib"; mkdir r/lib; r commit -qm lib
 		by import r --no-git -m "Git-Commit: $(r rev-parse HEAD)"; by context put private/default/git-import "$(r rev-parse HEAD)"

@@ -160,7 +160,7 @@ func (h *history) work() {
 	h.git("checkout -q trunk")
 	h.change()
 	h.commit()
-	h.ok("import", "--no-git", "--delete", h.repo)
+	h.ok("import", "--no-git", "--delete", "--overwrite", h.repo)
 }
 
 func (h *history) export() {

@@ -230,7 +230,7 @@ func (c *cluster) leader() (leader nodeStatus) {
 // put imports files, given as path and content in turn.
 func (c *cluster) put(pairs ...string) {
 	c.t.Helper()
-	c.ok("import", writeFiles(c.t, pairs...))
+	c.ok("import", "--overwrite", writeFiles(c.t, pairs...))
 }
 
 func (c *cluster) setPolicy(toml string) {

@@ -68,7 +68,7 @@ func TestAFolderImportLeavesTheCommitThatItLostTo(t *testing.T) {
 	rival := c.open("--reserve", "hot")
 	c.ok("branch", "exec", rival.id, "--", "sh", "-c", "echo rival > hot; touch $(seq -f new%g 150)")
 	imported := make(chan result, 1)
-	go func() { imported <- c.try("import", dir, "--delete") }()
+	go func() { imported <- c.try("import", dir, "--delete", "--overwrite") }()
 	for len(imported) == 0 && !strings.Contains(c.ok("reservations"), "parked") {
 		continue
 	}

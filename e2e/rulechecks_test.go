@@ -17,9 +17,9 @@ func TestEveryWayOfLandingRunsARulesCheck(t *testing.T) {
 	c.ok("tenant", "set", "red")
 
 	for _, words := range [][]string{
-		{"import", writeFiles(t, "list", "bad\n", "new", "x")},
-		{"import", writeFiles(t, "list", "fine\n", "notes/b", "bad\n")}, // the check sees all that lands
-		{"import", writeFiles(t, "list", "bad\n"), "--tenant", "red"},
+		{"import", "--overwrite", writeFiles(t, "list", "bad\n", "new", "x")},
+		{"import", "--overwrite", writeFiles(t, "list", "fine\n", "notes/b", "bad\n")}, // the check sees all that lands
+		{"import", "--overwrite", writeFiles(t, "list", "bad\n"), "--tenant", "red"},
 		{"revert", "mend"},
 		{"apply", "kept-bad"},
 		{"append", "list", "bad"},
@@ -38,7 +38,7 @@ func TestEveryWayOfLandingRunsARulesCheck(t *testing.T) {
 	large := strings.Repeat("large\n", 1<<20)
 	folder := writeFiles(t, "list", "best\n", "notes/a", "a\n", "notes/large", large)
 	for range 2 { // the second only repeats the answer
-		report := c.as("red").ok("import", folder, "--delete", "--id", "good")
+		report := c.as("red").ok("import", "--overwrite", folder, "--delete", "--id", "good")
 		contains(t, report, "imported 2 files", "1 deleted")
 	}
 	c.prints("list\nnotes/\n", "ls")
@@ -89,9 +89,9 @@ func TestTheOperatorKeepsItsRightsUnderARulesCheckWhichHasNone(t *testing.T) {
 	}
 	c.prints("list\nnew\nnotes/\n", "ls")
 
-	contains(t, c.exits(1, "import", writeFiles(t, "list", "bad\n")).stderr, "merge rule's check")
+	contains(t, c.exits(1, "import", "--overwrite", writeFiles(t, "list", "bad\n")).stderr, "merge rule's check")
 	contains(t, c.exits(1, "append", "list", "stray").stderr, `may not change "stray"`)
-	c.exits(1, "import", writeFiles(t, "list", "e\n"), "--tenant", "default")
+	c.exits(1, "import", "--overwrite", writeFiles(t, "list", "e\n"), "--tenant", "default")
 	c.ok("tenant", "set", "default", "--read-prefix", "notes")
 	c.exits(1, "append", "list", "bad") // the check could not read it
 	c.prints("a\nc\nd\n", "cat", "list")

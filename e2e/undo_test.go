@@ -110,7 +110,7 @@ func TestRevertingMoreThanOneCommitHolds(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	c.ok("import", dir, "--id", "big")
+	c.ok("import", dir, "--overwrite", "--id", "big")
 	names := c.ok("ls")
 	c.ok("revert", "big", "--id", "undo")
 	c.prints("kept/\nz/\n", "ls")

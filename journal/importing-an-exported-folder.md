@@ -56,3 +56,21 @@ If going back is all that the folder would do, or it would undo an import that c
 
 **What cannot be known.** A copy into an older folder looks like a checkout whose files git has rewritten: dating a folder by its oldest file refused one, in `TestImportsAgreeWithGitMerge`. A few files of an export look like a folder that was put together by hand. A copy made after a commit, whose only stale file was edited too, looks like a correction.
 Exports by 0.5, before a restore, or of a version that `retain` has freed, leave nothing or little to compare with. Those imports land whole, as in 0.5, and list each file that they replace, if a run or another tenant or author changed it last.
+
+## Only an exact record
+
+Testers showed ten more ways in which those guesses undid commits, and the request to recognise copies was withdrawn. So likeness, the mark that named a version, and the cluster's list of exports are gone. All above from "Copies" on is history.
+
+**The record** is what the folder held at each path when that was last exported or imported. An import makes one too, so a script that imports its own folder again lands its own changes, and leaves the agents'.
+
+| question | answer | why not otherwise |
+| --- | --- | --- |
+| When does a note count? | While the folder has both its identity and the random mark that the note names. Every export, and every import that lands something, makes a new mark | Identity alone misses another user's export. A mark alone passes to `cp -a new/. old`, which leaves files that the note lacks |
+| Where is the mark? | In an extended attribute, or else in a file | A record in a file would travel, but then no export would equal its snapshot, and imports would write in everyone's sources |
+| Which note, if folders are nested? | The nearest marked folder's. A foreign mark above voids it | The newest entry won before, which trusted a clock and forgot deletions |
+| What does a path with no record allow? | Equal files. Any files in an empty directory. A new file, if the whole history is kept and has never had that path | Refusing all but an empty directory would also refuse adding a folder of new files, which can be shown to be safe |
+| What does an export say of files that it leaves? | What the record said, which may be nothing | Taking them for the person's revived deleted files |
+| What if an export breaks off? | It voids the record first, and renames each file into place. After an error it notes what it wrote. After a kill there is no record | |
+| What after a restore? | The record counts if the backup has its version | A later one would skip changes that the restore lost |
+
+**What cannot be known.** Whatever a person copies into a recorded folder without its mark, as with `cp -r` or `tar -x`, is their change. An import that lands after its client has died is not in the record, so if it is reverted, the next one lands it again.

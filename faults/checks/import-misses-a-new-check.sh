@@ -11,10 +11,10 @@ up
 land 'echo good >list'; mkdir site; echo bad >site/list
 printf '[[merge]]\npath = "list"\nrule = "lines"\ncheck = "grep -q good list"\n' >policy.toml
 if [ -n "${CONTROL:-}" ]; then
-	must by policy set policy.toml; by import site
+	must by policy set policy.toml; by import site --overwrite
 else
 	hold list
-	by import site & importer=$!
+	by import site --overwrite & importer=$!
 	await 60 someone_waits
 	must by policy set policy.toml
 	by branch close "$HOLDER" >/dev/null 2>&1

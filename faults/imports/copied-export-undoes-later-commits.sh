@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# A person edits a copy of an exported folder, and imports that. Should: only the edit lands, and a second edit after it.
-# A file that a commit has changed too is a conflict. With CASE=user another user imports the folder itself, and with
-# CASE=retain does so once its version is gone. CONTROL=1 has the first user import the folder itself.
-# With CASE=bare another user imports a copy that has lost its extended attribute.
+# A person edits a copy of an exported folder, and imports that. Should: it is refused, names the file that a commit has
+# changed, and lands nothing. With CASE=user another user imports the folder itself, and with CASE=retain does so once its
+# version is gone. With CASE=bare another user imports a copy that has lost its extended attribute.
+# CONTROL=1 has the first user import the folder itself: only the edit lands, and a second edit after it.
 # Other cases: user retain bare
 . "$(dirname "$0")/../lib.sh"
 export XDG_STATE_HOME=$T/state
@@ -21,9 +21,13 @@ if [ "${CASE:-}" = retain ]; then
 	must by retain 1
 	is_gone() { land 'date +%N >tick'; ! by cat parser --at 1; }
 	await 120 is_gone
-	by import copy
-	[ "$(by cat parser)" = mended ] || fail "the import undid a commit"
-	exit
+fi
+if [ -z "${CONTROL:-}" ]; then
+	! by import copy 2>said || fail "a folder with no record was imported"
+	grep -q 'lost parser' said && grep -q -- --overwrite said || fail "the refusal does not name the file and the flag: $(cat said)"
+	[ "$(by cat manual) $(by cat parser)" = "draft mended" ] || fail "a refused import changed a file"
+	must by import copy --overwrite
+	land 'echo mended >parser'
 fi
 for text in final later; do
 	echo $text >copy/manual
@@ -32,5 +36,5 @@ for text in final later; do
 done
 land 'echo theirs >notes'; echo ours >copy/notes
 ! by import copy && [ "$(by cat notes)" = theirs ] || fail "an edit overwrote a commit"
-must by import source
-[ "$(by cat parser)" = broken ] || fail "a folder that is older than the export was taken for a copy"
+XDG_STATE_HOME=$T/state must by import source
+[ "$(by cat parser)" = mended ] || fail "importing a plain folder again undid a commit"

@@ -10,6 +10,6 @@ gateway=$(by status --json | jq -r '.nodes[] | select(.role == "gateway").http_a
 mark=committed; [ "${CONTROL:-}" ] && mark=nothing-says-this
 python3 "$LIB/dropreply.py" "$gateway" $mark >proxy.log & MOCK=$!
 for _ in $(seq 50); do [ -s proxy.log ] && break; sleep 0.1; done
-BRANCHYARD_ADDR=$(head -1 proxy.log) BRANCHYARD_TOKEN=$(cat "$BRANCHYARD_DIR/admin.token") "$BY" import in --delete --json >answer || exit 2
+BRANCHYARD_ADDR=$(head -1 proxy.log) BRANCHYARD_TOKEN=$(cat "$BRANCHYARD_DIR/admin.token") "$BY" import in --overwrite --delete --json >answer || exit 2
 jq -c '{version, written, deleted, bytes}' answer; by diff --version "$(jq .version answer)" --names
 jq -e '(.written // 2) == 2 and (.deleted // 3) == 3' answer >/dev/null || fail "the import's report is untrue"

@@ -8,8 +8,8 @@
 # Other cases: new-program gateways-first undone flood
 # Takes: 120 s
 . "$(dirname "$0")/../lib.sh"
-OLD=${BY_05:?} user=$BY_05
-[ "${CASE:-}" != new-program ] || user=$BY
+OLD=${BY_05:?} user=$BY_05 whole=()
+[ "${CASE:-}" != new-program ] || user=$BY whole=(--overwrite)
 # upgrade NODE restarts it with this version, and upgrade -NODE with 0.5.
 upgrade() {
 	local program=$BY; [[ $1 != -* ]] || program=$OLD
@@ -52,9 +52,9 @@ built() {
 	"$user" run -- sh -ec "make; echo $(($1 % 10)) >src" && "$user" run -- sh -ec 'make; cmp src out; branchyard counter add built 1'
 }
 checked() {
-	rm -rf folder; mkdir folder; touch folder/bad; ! BRANCHYARD_TOKEN=$red "$user" import folder || return
-	rm folder/bad; echo bad >folder/conf; ! "$user" import folder || return
-	echo "ok $1" >folder/conf; "$user" import folder && "$user" counter add checked 1
+	rm -rf folder; mkdir folder; touch folder/bad; ! BRANCHYARD_TOKEN=$red "$user" import folder "${whole[@]}" || return
+	rm folder/bad; echo bad >folder/conf; ! "$user" import folder "${whole[@]}" || return
+	echo "ok $1" >folder/conf; "$user" import folder "${whole[@]}" && "$user" counter add checked 1
 }
 paired() { # each of two runs passes the check alone, so exactly one may land
 	local half pids=() landed=0

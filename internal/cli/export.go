@@ -19,8 +19,9 @@ func newExport() *cobra.Command {
 		Use:   "export DIR",
 		Short: "Write one snapshot's files into a folder, or the history into git",
 		Long: `Write one snapshot's files into a folder. Files of the same names are replaced, and others are left.
-Importing the folder later lands only what was changed in it. For that, the files' hashes are noted in branchyard-exports,
-under $XDG_STATE_HOME or ~/.local/state.
+Importing that folder later lands only what was changed in it. For that, the files' hashes are noted in branchyard-exports,
+under $XDG_STATE_HOME or ~/.local/state. The folder gets a mark in an extended attribute, or where it can have none, in
+the file .branchyard-folder-mark. If the export breaks off, each file is whole, and either the old one or the new.
 
 With --git, add the history that a branch of the git repository in DIR lacks: one git commit for each
 version that changed a file, or one for all with --squash. The repository is created if need be.
@@ -68,11 +69,11 @@ An export to git follows these rules:
 				return err
 			}
 			if result.Unnoted != "" {
-				Note(c.Command, "the export could not be noted, so importing this folder or a copy could undo later commits: %s", Inert(result.Unnoted))
+				Note(c.Command, "the export could not be noted, so importing this folder may need --overwrite: %s", Inert(result.Unnoted))
 			}
 			return Report(c.Command, result, func(out io.Writer) {
 				for _, path := range result.Skipped {
-					fmt.Fprintf(out, "skipped %s: git could take it for a file of its own\n", Inert(path))
+					fmt.Fprintf(out, "skipped %s: git or Branchyard could take it for a file of its own\n", Inert(path))
 				}
 				fmt.Fprintf(out, "exported %s (%s) of version %d\n", Count(result.Files, "file"), Count(result.Bytes, "byte"), result.Version)
 			})

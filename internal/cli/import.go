@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 
@@ -23,8 +22,10 @@ func newImport() *cobra.Command {
 Whatever a workspace cannot hold is skipped and listed. If other commits change any of its files
 meanwhile, nothing is imported, and each of those files is named.
 
-Of an exported folder or a copy of one, only what was changed in it is imported. Files that commits have changed since
-are skipped and listed, or are conflicts if you changed them too.
+Of a folder that you have exported or imported before, only what was changed in it since is imported. Files that commits
+have changed are skipped and listed, or are conflicts if you changed them too. Any other folder, even a copy of such a
+one, can fill an empty directory, or add files that the history shows to be new. If it differs in any other way, nothing is
+imported, and those files are named. --overwrite imports all of a folder, though that undoes commits.
 
 From a git repository it takes the tracked files at a revision. A later import merges a revision into the
 workspace, from their merge base and under the merge rules. If any file conflicts, nothing is imported.
@@ -51,11 +52,9 @@ clone or a SHA-256 repository, with --prefix, as a tenant with prefixes, with a 
 a revision that descends from an export. Merge bases and submodules' commits are kept as notes, in context keys that
 begin with "git-". Only a tenant that may read and write a path may change the note about it.
 
-A folder's files are not merged. To replace one that never stops changing, pause its writers' tenants first. An exported
-folder is known after a rename, and a copy by an extended attribute or by its likeness to one of the cluster's last
-1,024 exports. If a copy may be meant to take a file back, that file is a conflict. Any other folder is imported whole,
-and each file of someone else's that it replaces is listed. That includes a small part of an export, a copy into an
-older folder, and another user's unmarked copy after a restore, or once retain has freed the later commits.`,
+A folder's files are not merged. To replace one that never stops changing, pause its writers' tenants first. A folder's
+record follows a rename. It ends when another user exports to the folder or lands a change from it, or when the
+workspace is restored from a backup that is older than the record. After retain or a restore, no file can be shown to be new.`,
 		Example: "  branchyard import ./project\n  branchyard import ./docs --prefix docs --delete\n  branchyard import ./repository --rev v1.2",
 		Args:    cobra.ExactArgs(1),
 		RunE: Connected(func(c Call) error {
@@ -86,7 +85,7 @@ older folder, and another user's unmarked copy after a restore, or once retain h
 	flags := command.Flags()
 	flags.StringVar(&options.Prefix, "prefix", "", "the workspace directory to import into (default: the root)")
 	flags.BoolVar(&options.Delete, "delete", false, "also remove the files there that the folder lacks")
-	flags.BoolVar(&options.Overwrite, "overwrite", false, "import all of an exported folder, though that undoes the commits since")
+	flags.BoolVar(&options.Overwrite, "overwrite", false, "import all of a folder, though that undoes commits")
 	flags.StringVar(&options.Tenant, "tenant", "", "the tenant to import as (default: the token's)")
 	flags.StringVar(&options.ID, "id", "", "the import's run id")
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit message")
@@ -118,10 +117,13 @@ func reportImport(c Call, result *client.ImportReport) error {
 		Note(c.Command, "nothing was imported now: this is the result of the earlier import with the id %s", Inert(result.Receipt.Id))
 	}
 	if result.Unnoted != "" {
-		Note(c.Command, "the import could not be noted, so export the folder again before you edit it: %s", Inert(result.Unnoted))
+		Note(c.Command, "the import could not be noted, so the folder's next one may need --overwrite: %s", Inert(result.Unnoted))
 	}
 	if result.Receipt.GetOutcome() != api.Committed {
-		if result.Outdated {
+		if result.Unrecorded {
+			defer Note(c.Command, "those files differ, and there is no record of what this folder was given, so importing them could undo commits. "+
+				"Export to a new folder and make the edits there, or give --overwrite to import all of this one")
+		} else if result.Outdated {
 			defer Note(c.Command, "commits have changed those files since the version that the folder has, and its own differ too. "+
 				"Export them again and redo the edits, or give --overwrite to undo every commit since")
 		}
@@ -129,13 +131,9 @@ func reportImport(c Call, result *client.ImportReport) error {
 	}
 	object := Fields(result.ImportResult)
 	object["version"], object["skipped"] = result.Receipt.Version, append([]client.Skipped{}, result.Skipped...)
-	object["replaced"] = append([]client.Replaced{}, result.Replaced...)
 	return Report(c.Command, object, func(out io.Writer) {
 		for _, skipped := range result.Skipped {
 			fmt.Fprintf(out, "skipped %s: %s\n", Inert(skipped.Path), skipped.Reason)
-		}
-		for _, replaced := range result.Replaced {
-			fmt.Fprintf(out, "replaced %s: it was last changed by %s, as version %d\n", Inert(replaced.Path), Inert(cmp.Or(replaced.Run, "a commit")), replaced.Version)
 		}
 		fmt.Fprintf(out, "imported %s (%s) as version %d; %d unchanged, %d deleted, %d skipped\n",
 			Count(result.Written, "file"), Count(result.Bytes, "byte"), result.Receipt.Version, result.Unchanged, result.Deleted, len(result.Skipped))

@@ -976,3 +976,14 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`branch write` replaced a link in a branch with no mount](socket-only-branch-write-replaces-a-link.md) | workers | fixed |
 | [Long and wide runs piled up](wide-runs-pile-up.md) | reservations | fixed, but they still wait long |
 | [One lost race cost a run its time limit](losing-once-costs-the-time-limit.md) | reservations | fixed |
+| [A file that an export had cut short was imported as an edit](broken-off-export-is-imported-as-an-edit.md) | commands | fixed |
+| [A copy of a refreshed export brought back a deleted file](copy-of-a-refreshed-export-revives-a-file.md) | commands | fixed |
+| [A copy brought back a deleted file under `retain`](copy-revives-a-file-once-its-base-is-gone.md) | commands | fixed |
+| [`ImportDir` with a final slash undid commits](go-import-with-a-final-slash-undoes-commits.md) | commands | fixed |
+| [An old note outranked another user's export](old-note-outranks-a-newer-export.md) | commands | fixed |
+| [Part of a copied export undid commits](part-of-a-copied-export-undoes-commits.md) | commands | fixed |
+| [A returned archive was taken for the newest export](returned-archive-is-taken-for-the-newest-export.md) | commands | fixed |
+| [A second import undid what a check had written](second-import-undoes-what-a-check-wrote.md) | commands | fixed |
+| [A user's own plain copy undid commits](own-plain-copy-undoes-commits.md) | commands | fixed |
+| [An export after a restore forgot the folder's other files](export-after-a-restore-forgets-the-folder.md) | commands | fixed |
+| [Importing a plain folder again undid agents' commits](plain-folder-undoes-commits.md) | commands | fixed |

@@ -4,4 +4,4 @@
 - **How it showed.** Files that nobody had edited in the folder went back to their old content.
 - **Cause.** The import compared the folder with the head.
 - **Fix.** [An export leaves a note](../importing-an-exported-folder.md).
-- **Test.** The script of this name, and `TestAnExportedFolderLandsOnlyItsOwnEdits`.
+- **Test.** The script of this name, and `TestAFoldersImportLandsOnlyWhatItsRecordShowsChanged`.

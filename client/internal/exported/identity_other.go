@@ -2,10 +2,7 @@
 
 package exported
 
-import (
-	"path/filepath"
-	"time"
-)
+import "path/filepath"
 
 // identityOf goes by the folder's place, on systems that have no statx.
 func identityOf(folder string) (string, error) {
@@ -15,10 +12,3 @@ func identityOf(folder string) (string, error) {
 	}
 	return filepath.EvalSymlinks(folder)
 }
-
-func birthOf(string) time.Time { return time.Time{} }
-
-// Mark does nothing here, so no copy is known for one.
-func Mark(string, string, Header) {}
-
-func markOf(string) *Header { return nil }

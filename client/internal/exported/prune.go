@@ -13,7 +13,7 @@ import (
 const keptBytes, blockBytes = 64 << 20, 16 << 10
 
 // prune removes the oldest notes whose folders are no longer where they were. A folder that was moved cannot be told from
-// one that was removed, so it waits until there are many. Whatever fails here is tried again after the next export.
+// one that was removed, so it waits until there are many. Whatever fails here is tried again with the next note.
 func prune(notes string) {
 	listing, _ := os.ReadDir(notes)
 	var files []fs.FileInfo
@@ -28,12 +28,14 @@ func prune(notes string) {
 	}
 	slices.SortFunc(files, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	for _, info := range files {
-		n, err := read(filepath.Join(notes, info.Name()), false)
-		if err != nil {
+		var noted header
+		note := filepath.Join(notes, info.Name())
+		if readNote(note, &noted) != nil {
 			continue
 		}
-		folder, _ := api.UnquotePath(n.Folder)
-		if name, _ := nameOf(folder, n.dir); name != info.Name() && os.Remove(n.name) == nil {
+		folder, _ := api.UnquotePath(noted.Folder)
+		dir, _ := api.UnquotePath(noted.Dir)
+		if name, _ := nameOf(folder, dir); name != info.Name() && os.Remove(note) == nil {
 			if size -= max(info.Size(), blockBytes); size <= keptBytes/2 {
 				return
 			}

@@ -1,0 +1,122 @@
+package exported
+
+import (
+	"cmp"
+	"encoding/json"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// keptTargets is how many workspace directories a note remembers.
+const keptTargets = 32
+
+// A region is a folder that has a mark or a note. It answers for all beneath it but other regions.
+type region struct {
+	folder, mark string
+	// foreign says that someone else has marked it, or that it is a copy. Nothing is known of it then.
+	foreign bool
+	targets []*target // the newest last
+	// own is the one for the export or the import at hand.
+	own *target
+	// above is the nearest region above, if any, and aboveMark the mark that it had when this was noted.
+	above     *region
+	aboveMark string
+}
+
+// readRegion returns nil for a folder that is none. Notes is "" for a user who can have none, and dir is what the folder is likely to stand for.
+func readRegion(notes, folder, dir string) (*region, error) {
+	r := &region{folder: folder, mark: markOf(folder)}
+	if notes != "" {
+		name, err := nameOf(folder, everyDir)
+		var noted header
+		if err == nil {
+			err = readNote(filepath.Join(notes, name), &noted, &r.targets)
+		}
+		if isMissing(err) {
+			r.targets, err = readFirstFormat(notes, folder, r.mark, dir)
+			noted.Mark = r.mark
+		}
+		if r.aboveMark = noted.Above; err != nil || r.targets != nil && noted.Mark == r.mark {
+			return r, err
+		}
+	}
+	if r.mark == "" && r.targets == nil {
+		return nil, nil
+	}
+	r.foreign, r.targets = true, nil
+	return r, nil
+}
+
+// readFirstFormat reads a note of release 0.6. It has one target, whose files are named as in the workspace. The export of a whole directory
+// put that target in the mark, and a note that lacks it is void, or was made for what looked like a copy.
+func readFirstFormat(notes, folder, mark, dir string) ([]*target, error) {
+	var marked, noted target
+	if mark != "" {
+		if json.Unmarshal([]byte(mark), &marked) != nil {
+			return nil, nil //nolint:nilerr // it is a mark of today's kind
+		}
+		dir, _ = api.UnquotePath(marked.Dir)
+	}
+	name, err := nameOf(folder, dir)
+	if err == nil {
+		err = readNote(filepath.Join(notes, name), &noted, &noted.Files)
+	}
+	if isMissing(err) {
+		return nil, nil
+	} else if err != nil || noted.Whole != (mark != "") || noted.Whole && (noted.Cluster != marked.Cluster || noted.Version != marked.Version) {
+		return nil, err
+	}
+	noted.Files = filesBeneath(noted.Files, dir)
+	return []*target{&noted}, nil
+}
+
+// readTop makes a region of any folder. If it is none yet, it knows what the nearest above it does.
+func readTop(notes, folder, dir string) (*region, error) {
+	r, err := readRegion(notes, folder, dir)
+	var above *region
+	sub := ""
+	for outer := folder; above == nil && err == nil && outer != filepath.Dir(outer); {
+		outer, dir, sub = filepath.Dir(outer), Parent(dir), path.Join(filepath.Base(outer), sub)
+		above, err = readRegion(notes, outer, dir)
+	}
+	if err != nil {
+		return nil, err
+	} else if r == nil {
+		r = &region{folder: folder}
+		for _, t := range cmp.Or(above, r).targets {
+			r.targets = append(r.targets, t.beneath(sub))
+		}
+	}
+	r.placeUnder(above)
+	return r, nil
+}
+
+// placeUnder voids a region if another export has been copied over the one above, which leaves its own mark alone.
+func (r *region) placeUnder(above *region) {
+	if r.above = above; above != nil && above.foreign && above.mark != r.aboveMark {
+		r.foreign, r.targets = true, nil
+	}
+}
+
+// write saves the region, whose own target is now as of a version.
+func (r *region) write(notes string, version uint64) error {
+	r.own.Version = max(r.own.Version, version)
+	targets := slices.DeleteFunc(slices.Clone(r.targets), func(t *target) bool { return t.History == r.own.History && t.Dir == r.own.Dir })
+	targets = append(targets[max(len(targets)+1-keptTargets, 0):], r.own)
+	for _, t := range targets {
+		t.compact()
+	}
+	return r.writeTargets(notes, targets)
+}
+
+func (r *region) writeTargets(notes string, targets []*target) error {
+	name, err := nameOf(r.folder, everyDir)
+	if err != nil || notes == "" {
+		return err
+	}
+	first := header{Folder: api.QuotePath(r.folder), Mark: r.mark, Above: cmp.Or(r.above, &region{}).mark, Dir: everyDir}
+	return writeNote(filepath.Join(notes, name), first, targets)
+}
