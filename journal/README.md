@@ -221,3 +221,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [three-clients](three-clients.md) | How do the Go, Python and TypeScript clients keep the same rules? |
 | [unheard-replies](unheard-replies.md) | When does a reply to an agent count as heard? |
 | [dependable-ci](dependable-ci.md) | Why did CI fail by chance, and what ended that? |
+| [no-prediction-loses-work](no-prediction-loses-work.md) | What happens when git writes a file that nothing foretold? |

@@ -987,3 +987,18 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A user's own plain copy undid commits](own-plain-copy-undoes-commits.md) | commands | fixed |
 | [An export after a restore forgot the folder's other files](export-after-a-restore-forgets-the-folder.md) | commands | fixed |
 | [Importing a plain folder again undid agents' commits](plain-folder-undoes-commits.md) | commands | fixed |
+| [Git wrote half of a branch](git-writes-half-of-a-branch.md) | git | fixed |
+| [A pick missed a file that a rival had renamed](pick-misses-a-file-that-a-rival-renamed.md) | git | fixed |
+| [A change to a submodule did not land](change-to-a-submodule-does-not-land.md) | git | fixed |
+| [A revert overwrote a rival's edit of a renamed file](revert-overwrites-a-rivals-edit-of-a-renamed-file.md) | git | fixed |
+| [A merge of the upstream undid a rival](merge-of-an-upstream-undoes-a-rival.md) | git | fixed |
+| [A commit of a folder took in a rival's change](commit-of-a-folder-finds-a-rivals-change.md) | git | fixed |
+| [`git apply` died and left its lock](apply-dies-and-leaves-its-lock.md) | git | fixed |
+| [A refresh stripped a committed fix](refresh-strips-a-committed-fix.md) | git | fixed |
+| [A resumed run took back a merged change](resumed-run-takes-back-a-merged-change.md) | snapshots | fixed |
+| [A clone lost edits that git keeps elsewhere](clone-loses-edits-that-git-keeps-elsewhere.md) | git | fixed |
+| [A pull from a URL lost a commit](pull-from-a-url-loses-a-commit.md) | git | fixed |
+| [A commit without a reflog passed for fetched](commit-without-a-reflog-passes-for-fetched.md) | git | fixed |
+| [An ignored work tree lost its edit once `.git` was gone](ignored-work-tree-loses-its-edit-without-git.md) | git | fixed |
+| [A work tree under `.git` lost its edit](work-tree-under-dot-git-loses-its-edit.md) | git | fixed |
+| [A clone landed beside a rival's file](clone-lands-beside-a-rivals-file.md) | git | fixed |

@@ -1,0 +1,22 @@
+# No prediction of git loses work
+
+**The problem.** The worker read a command's words to foretell which files git would write. Three rounds of testers found commands that it misjudged, and each miss lost work in silence.
+
+**The rule.** A wrong prediction may cost a conflict, a retry or a clear refusal, and never a loss.
+
+| part | how |
+| --- | --- |
+| the index and the files cannot part | A command that may fill the index from a commit has no sparse checkout, unless its pathspecs bound it |
+| what git overwrites is an ordinary read | Git's own calls never advance the snapshot. If that has passed a change to the file already, a plain run conflicts. An open branch refuses the write, and the command fails with the reason |
+| a move takes nothing out untold | The agent's commits merge by lines. If they cannot, the next command that would bring the change back fails once |
+| a nested tree holds work unless shown not to | Unknown actions in a reflog count as commits, and only git's own flag excuses a missing file |
+
+Reading the files that a command will probably write stays, since it spares retries.
+
+## What failed
+
+Writing the missing files after git had run passed every known case. But the damage is done inside git: a bare `git merge` overwrote an untracked file, git 2.39 died if a folder outside the cone was removed, and `rebase -x` ran on half of a tree.
+
+## Cost
+
+A command without a sparse checkout takes time by the size of the tree. On a busy machine, `git checkout` went from about 100 to 190 ms with 10,000 files, and from 241 to 1,063 ms with 100,000. A worker's first took 4.6 s there, against 0.6.
