@@ -25,6 +25,9 @@ func branchMemory(memory int64) int64 {
 	return max(memory/8, min(memory/3, limits.FileSize+limits.FileSize/4))
 }
 
+// The runs that wait for their checks may hold this part of that, so that those which work can still borrow.
+const waitersPerBranches = 4
+
 // cacheBytes is the memory for cached entries and file content.
 func cacheBytes(memory int64) int64 { return min(2<<30, memory/5) }
 
@@ -43,6 +46,7 @@ func (w *worker) fit(memory int64) {
 	w.sandboxes.Store(uint32(sandboxes))
 	w.admission.SetSandboxes(sandboxes)
 	w.admission.SetInputRoom(inputBytes(memory))
+	w.admission.SetWaitingRoom(branchMemory(memory) / waitersPerBranches)
 	w.branchMemory.Resize(branchMemory(memory))
 }
 

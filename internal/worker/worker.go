@@ -65,6 +65,9 @@ type worker struct {
 	live     sync.WaitGroup
 }
 
+// lastCallAfter is a minute less than `node stop` and systemd give a worker to stop.
+const lastCallAfter = 10 * time.Minute
+
 // Serve runs a worker until ctx ends. It then takes no more runs, moves its open branches to other workers,
 // and returns once the rest have their receipts.
 func Serve(ctx context.Context, n *node.Node) error {
@@ -108,6 +111,9 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
 	w.host.Setups = &checksetup.Keeper{Caches: w.runner.Caches()}
+	lastCall, callLast := context.WithCancel(linked)
+	defer callLast()
+	w.host.LastCall = lastCall
 	w.host.Lengths = new(lifecycle.AttemptLengths)
 	w.host.WriteTimes = &filetime.Issuer{Sleep: time.Sleep}
 	w.host.GitCache = gitrepo.NewCache(cacheBytes(memoryBytes) / cachePerGitCache)
@@ -138,6 +144,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	n.Log.Info("stopping once the live runs have ended", "runs", len(w.runs))
 	w.mu.Unlock()
 	w.link.Leave()
+	defer time.AfterFunc(lastCallAfter, callLast).Stop()
 	w.live.Wait()
 	return nil
 }

@@ -1002,3 +1002,9 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An ignored work tree lost its edit once `.git` was gone](ignored-work-tree-loses-its-edit-without-git.md) | git | fixed |
 | [A work tree under `.git` lost its edit](work-tree-under-dot-git-loses-its-edit.md) | git | fixed |
 | [A clone landed beside a rival's file](clone-lands-beside-a-rivals-file.md) | git | fixed |
+| [A full disk threw away finished work at its check](full-worker-throws-away-finished-work.md) | checks | fixed |
+| [A check that passed its cache was called a lost worker](check-over-its-cache-is-called-a-lost-worker.md) | checks | fixed |
+| [A check that ended on another commit undid the change](check-on-the-base-drops-the-change.md) | checks | fixed |
+| [A stopping worker lost a branch that waited in the train](stopping-worker-loses-a-branch-in-the-train.md) | checks | fixed |
+| [Runs that waited for their checks used up a worker's memory](waiting-runs-use-up-the-workers-memory.md) | checks | fixed |
+| [A set-up step and its check got different settings](step-and-check-get-different-settings.md) | checks | fixed |

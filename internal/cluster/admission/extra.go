@@ -35,7 +35,7 @@ func (c *Controller) startExtra(q *queue) {
 	if c.ticks-youngest.placedAt < wait {
 		return
 	}
-	if !c.hasPlace(q) || !c.isOpen(starts, q.line) || c.excessCalls(q) > 0 {
+	if !c.hasPlace(q) || !c.isOpen(starts, q.line) || c.excessCalls(q) > 0 || c.fillsWaitingRoom(q.line) {
 		return
 	} else if q.computing == 0 && c.hasMemory(q) { // only other tenants' turns keep it waiting
 		return

@@ -38,6 +38,8 @@ type memory struct {
 	kept   float64
 	scarce bool
 	short  bool // see SetShort
+	// waiting is what runs have said that they keep, and waitingRoom its bound. Zero means none.
+	waiting, waitingRoom int64
 }
 
 // A memoryAccount is about one tenant's sandboxes.
@@ -51,6 +53,8 @@ type memoryAccount struct {
 	last        float64
 	lastAt      int
 	lastCommand uint64
+	// waiting is its part of the worker's.
+	waiting int64
 }
 
 // sizes sums up some sandboxes that have been measured.

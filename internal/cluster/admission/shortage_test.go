@@ -39,3 +39,37 @@ func TestParkedRunsDoNotPileUpOnAWorkerThatIsShortOfMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestRunsThatWaitForTheirChecksHoldOnlySoMuchMemory(t *testing.T) {
+	m := newModel(false)
+	m.SetWaitingRoom(100)
+	var waiters []*modelRun
+	// finish offers runs, each of which then waits with no place. One of them checks for ever, so that extra turns come due.
+	finish := func(tenant string, count int) (started int) {
+		for range count {
+			m.offerAs(Offer{Tenant: tenant, Sandbox: true}, 1, time.Millisecond)
+			for range batchTicks {
+				for m.Tick(); len(m.queue) > 0; m.queue = m.queue[1:] {
+					run := m.queue[0]
+					if run.ticket.Keeps(30); len(waiters) > 0 {
+						run.ticket.Leave()
+						run.ticket.Idle()
+					}
+					if waiters = append(waiters, run); run.tenant == tenant {
+						started++
+					}
+				}
+			}
+		}
+		return started
+	}
+	if busy, quiet := finish("busy", 20), finish("quiet", 1); busy != 4 || quiet != 1 {
+		t.Errorf("a tenant started %d runs, and then another %d", busy, quiet)
+	}
+	for _, run := range waiters {
+		run.ticket.Done()
+	}
+	if finish("busy", 1) == 0 {
+		t.Error("no run started once the waiters had landed")
+	}
+}

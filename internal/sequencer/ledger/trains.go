@@ -64,6 +64,9 @@ func (ts *trains) hear(r *run, c *call, turn *pb.Turn) {
 	}
 	t.Most = int(r.tenant.CheckBatch)
 	t.Hear(ts.clock, r.Serial, turn)
+	if ts.state.nodes[r.Node].GetStopping() { // a call that waits is soon heard again
+		t.Hurry(ts.clock, r.Serial)
+	}
 	holds := r.owner.Count() > 0
 	if holds && ts.isPressed(r) && (turn.Step == pb.Turn_ASKS || turn.Step == pb.Turn_WAITS) {
 		t.Admit(ts.clock, r.Serial)

@@ -35,7 +35,7 @@ type play struct {
 	output output
 	// A check of more runs than tooMany fails, if that is set.
 	tooMany int
-	// With faults, runs hang and are killed, and the plan is lost.
+	// With faults, runs hang and are killed, workers stop, and the plan is lost.
 	faults bool
 
 	runs             []*playedRun
@@ -93,6 +93,9 @@ func (p *play) run() int {
 			}
 		}
 		p.Tick(p.time(), func(uint64) bool { return false })
+		if p.faults && p.now%7 == 0 {
+			p.Hurry(p.time(), uint64(p.now*p.now%len(p.runs)))
+		}
 		for _, r := range p.runs {
 			if r.ended {
 				continue
@@ -122,6 +125,7 @@ func (p *play) drawPairs() {
 func (p *play) turn(r *playedRun, step pb.Turn_Step) *pb.Turn {
 	r.number++
 	turn := &pb.Turn{Step: step, Number: r.number, Area: 1 + uint64(r.changed), Changes: []uint32{r.changed}, Lost: r.lost, GoesAhead: p.ahead && !r.lost, Replayable: true}
+	turn.Irreplaceable = r.serial%3 == 0
 	if turn.Shares = p.batch > 1 && turn.GoesAhead; r.stepped {
 		turn.Reads = r.read
 	}
@@ -271,7 +275,7 @@ func (p *play) checkInvariant() {
 			}
 			continue
 		}
-		earlier := !b.started && b.serial < r.serial && !r.started || slices.Contains(p.before(r), b)
+		earlier := !b.started && !r.started && compareHaste(b, r) < 0 || slices.Contains(p.before(r), b)
 		if _, rides := p.find(b.serial); !rides || b.lapsed || b.isAside() || !earlier || !slices.Contains(b.followers, r) {
 			p.Fatalf("run %d waits for %+v", r.serial, b)
 		}

@@ -7,6 +7,7 @@
 //   - it has the turn, and may land, when it meets no run that started before it;
 //   - until then it checks ahead, on top of those runs' changes.
 //
+// A run whose worker is stopping counts as older than any whose worker is not: see Hurry.
 // A run in the line may instead ride in a started run's batch. A window of one gives plain turns. Every wait is for an older
 // or an earlier run, and one that makes no progress lapses, so nobody waits for ever.
 //
@@ -39,6 +40,7 @@ type Train struct {
 	Sharing
 	line    []*rider // all of them, oldest run first
 	started []*rider // in the order of their starts
+	hurried []*rider // those whose workers are stopping, by compareHaste
 	history history
 	window  window
 	probes  []*batch // oldest first
@@ -65,6 +67,7 @@ type rider struct {
 	followers []*rider // that have had it as their blocker
 
 	started, lapsed bool
+	haste           haste
 	began, advanced time.Duration // when its latest check did
 	lastTurn        time.Duration // how long the one before this took
 	early
@@ -198,6 +201,7 @@ func (t *Train) Leave(now time.Duration, serial uint64, landed bool) {
 		t.note(r, true)
 	}
 	t.line = slices.Delete(t.line, at, at+1)
+	t.hurried = slices.DeleteFunc(t.hurried, func(other *rider) bool { return other == r })
 	t.stop(r)
 	resume()
 	t.doubtNeighbours(now, r, landed)
@@ -383,8 +387,16 @@ func (t *Train) reviewFollowers(now time.Duration, first *rider) {
 
 // nearestInLine returns an older run that has yet to start, and that a run meets.
 func (t *Train) nearestInLine(r *rider) *rider {
+	if r.haste != unhurried {
+		at, _ := slices.BinarySearchFunc(t.hurried, r, compareHaste)
+		return r.nearestOf(t.hurried[:at])
+	}
 	at, _ := t.find(r.serial)
-	for _, other := range slices.Backward(last(t.line[:at])) {
+	return cmp.Or(r.nearestOf(t.line[:at]), r.nearestOf(t.hurried))
+}
+
+func (r *rider) nearestOf(older []*rider) *rider {
+	for _, other := range slices.Backward(last(older)) {
 		if !other.started && !other.isAside() && r.meets(other) {
 			return other
 		}

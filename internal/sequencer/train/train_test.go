@@ -185,3 +185,21 @@ func TestPassengersLeaveARunThatCannotBeginItsCheck(t *testing.T) {
 		}
 	}
 }
+
+func TestARunWhoseWorkerIsStoppingGoesNext(t *testing.T) {
+	y := &yard{T: t}
+	y.land(1, 1, 2, 3)
+	for serial := range uint64(5) {
+		y.say(serial+2, pb.Turn_ASKS)
+	}
+	y.Hear(y.now, 7, &pb.Turn{Changes: []uint32{7}, Irreplaceable: true})
+	for _, serial := range []uint64{6, 5, 7} {
+		y.Hurry(y.now, serial)
+	}
+	for _, serial := range []uint64{2, 7, 5, 6, 3, 4} {
+		if !y.say(serial, pb.Turn_WAITS) {
+			t.Fatalf("run %d lacks the turn", serial)
+		}
+		y.Leave(y.now, serial, true)
+	}
+}

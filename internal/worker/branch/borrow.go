@@ -22,9 +22,20 @@ const (
 	slowestParse = 50 * time.Nanosecond
 )
 
+// HeldBytes is about how much of the worker's memory a branch takes, borrowed or not.
+func HeldBytes(b *Branch) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.space.heldBesideNames() + b.space.names
+}
+
+func (s *space) heldBesideNames() int64 {
+	return s.memory + s.drafts - s.unfetched - s.sharedBytes + s.copiedBytes + s.retained + s.values + s.searches + s.dropped + s.waiting
+}
+
 // owing returns what the branch must have borrowed to hold more bytes besides what it holds.
 func (s *space) owing(more int64) int64 {
-	held := s.memory + s.drafts - s.unfetched - s.sharedBytes + s.copiedBytes + s.retained + s.values + s.searches + s.dropped + s.waiting + max(0, s.names-freeNames)
+	held := s.heldBesideNames() + max(0, s.names-freeNames)
 	return (max(0, held+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
 }
 

@@ -91,7 +91,7 @@ func (s *session) resultOf(c *session, ahead *pb.Ahead, verdict error) (pb.Turn_
 	case errors.Is(verdict, rider.ErrTooSoon):
 		s.notice("the check was stopped, because the other runs have changed")
 		return pb.Turn_NONE, nil
-	case c.branch == nil:
+	case c.branch == nil || errors.Is(verdict, errSettingsChanged):
 		return pb.Turn_MISFIT, nil
 	case failed && ahead.Probe && len(ahead.Passengers) == 0:
 		return pb.Turn_WENT_BADLY, verdict

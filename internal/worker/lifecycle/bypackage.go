@@ -126,6 +126,8 @@ func (p *packageCheck) runAlone(ctx context.Context, part *gocheck.Command) (cod
 			return err
 		} else if err := twin.addRepository(socket); err != nil {
 			return err
+		} else if s.settingsChanged() {
+			return errSettingsChanged
 		}
 		tenant := s.currentTenant()
 		command := twin.newCommand(part.Argv, tenant)

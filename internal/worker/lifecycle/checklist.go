@@ -1,7 +1,9 @@
 package lifecycle
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -103,11 +105,31 @@ func (s *session) checksToRun() ([]check, error) {
 	return checks, err
 }
 
+// settingsChanged reports whether the checks would now be listed otherwise, or run in another sandbox.
+func (s *session) settingsChanged() bool {
+	settings, rules := world{Run: s.Run}.Settings(), s.rules()
+	rules.Tenant = s.currentTenant()
+	_, required := rules.Checks(s.spec)
+	return settings.PolicyVersion != s.checkedUnder.PolicyVersion || !slices.Equal(required, s.requiredCheck) ||
+		!bytes.Equal(s.checkedUnder.Sandbox, image.SandboxDigest(settings.Images, rules.Tenant))
+}
+
+// unlessOutdated takes what came of some checks. A failure under settings that have since changed is no verdict.
+func (s *session) unlessOutdated(err error) error {
+	if e, ended := errors.AsType[*ending](err); ended && s.ctx.Err() == nil && e != errLastCall && s.effects != nil && s.settingsChanged() {
+		return errSettingsChanged
+	}
+	return troubled(err)
+}
+
 // sealCheck seals the branch on which the first of the due checks has passed, and leaves due those that must follow it.
 // What it has changed is to pass its rules' checks and the required one, as an agent's changes do, and any check that
 // has passed on something else there.
 func (s *session) sealCheck(checks *checking) error {
 	due, passed := checks.due, checks.due[0]
+	if err := s.checkTakenBack(passed); err != nil {
+		return err
+	}
 	again, err := checks.pass(s.checkout)
 	if err != nil {
 		return err
@@ -136,6 +158,20 @@ func (s *session) sealCheck(checks *checking) error {
 		return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: fmt.Sprintf(detail, summary.ShellWords(passed.argv))}
 	}
 	return nil
+}
+
+// checkTakenBack returns the ending of a run whose check has ended with another commit's files.
+func (s *session) checkTakenBack(c check) error {
+	if s.repository == nil {
+		return nil
+	}
+	taken, err := s.repository.TakenBack()
+	if len(taken) == 0 || err != nil {
+		return err
+	}
+	const detail = "%s left %q as another commit has it. A check's changes land, and that could undo this run's or another's, so nothing was committed. " +
+		"End the check on the run's commit, as with `git checkout -`, or use `git worktree add`."
+	return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: fmt.Sprintf(detail, c.what, s.shown(taken[:1])[0])}
 }
 
 // pass takes the checkout on which the first due check has passed. It returns the earlier ones that saw what that changed.

@@ -175,9 +175,12 @@ func (s *session) setAside() {
 	}
 }
 
-// salvage keeps the work of a run whose program exited non-zero, that failed a check, that was closed, or whose ending
-// asks for that. It returns err.
+// salvage keeps the work of a run whose program exited non-zero, that had trouble in a check, that was closed, or whose
+// ending asks for that. It returns err.
 func (s *session) salvage(err error) error {
+	if e := endingOfTrouble(err); e != nil {
+		err = e
+	}
 	e, ended := errors.AsType[*ending](err)
 	ranProgram := len(s.spec.Command) > 0 && s.applying() == nil // an apply that fails has made only some of its changes
 	if !ended || !e.keeps && e.reason != api.ReasonCheckFailed && e.reason != api.ReasonClosed && (e.reason != api.ReasonExit || !ranProgram) {

@@ -280,7 +280,8 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 			}
 			return nil, &over{response.Receipt, response.Index}
 		case pb.Response_FORBIDDEN:
-			return nil, &ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: response.Error}
+			_, err := r.host.Sequencer.Settings(ctx, response.ConfigEpoch) // they may only call for another check
+			return nil, cmp.Or[error](err, &ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: response.Error})
 		case pb.Response_FENCED:
 			return nil, errFenced
 		default:

@@ -74,7 +74,7 @@ func (s *session) apart(from *branch.Branch, use func(checksetup.Place) error) e
 
 // withTwin calls a function with the session of such a branch. Several may be in use at once. ctx must end with s.ctx.
 func (s *session) withTwin(ctx context.Context, from *branch.Branch, use func(twin *session) error) (err error) {
-	twin := &session{Run: s.Run, checked: s.checked, watch: s.watch.paused(), imposed: s.imposed}
+	twin := &session{Run: s.Run, checked: s.checked, watch: s.watch.paused(), imposed: s.imposed, checkedUnder: s.checkedUnder}
 	twin.ctx, twin.stop = context.WithCancelCause(ctx)
 	defer twin.stop(nil)
 	twin.watch.start(twin)

@@ -44,6 +44,8 @@ type Rider struct {
 	Clock Clock
 	// Call takes a Turn to the leader.
 	Call func(context.Context, *pb.Turn) (*pb.Response, error)
+	// Irreplaceable is as in pb.Turn.
+	Irreplaceable bool
 
 	mu     sync.Mutex
 	number uint32
@@ -242,7 +244,7 @@ func (r *Rider) next(step pb.Turn_Step) *pb.Turn {
 func (r *Rider) nextLocked(step pb.Turn_Step) *pb.Turn {
 	r.number++
 	turn := r.standing.CloneVT()
-	turn.Step, turn.Number = step, r.number
+	turn.Step, turn.Number, turn.Irreplaceable = step, r.number, r.Irreplaceable
 	return turn
 }
 

@@ -1900,7 +1900,9 @@ type Turn struct {
 	// With MISFIT: the passengers whose searches may have changed.
 	Named []uint64 `protobuf:"varint,16,rep,packed,name=named,proto3" json:"named,omitempty"`
 	// If there are none, those that change a folder which it names.
-	Near          []uint64 `protobuf:"varint,17,rep,packed,name=near,proto3" json:"near,omitempty"`
+	Near []uint64 `protobuf:"varint,17,rep,packed,name=near,proto3" json:"near,omitempty"`
+	// Its work would be lost with its worker, since its agent cannot be run again.
+	Irreplaceable bool `protobuf:"varint,18,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2052,6 +2054,13 @@ func (x *Turn) GetNear() []uint64 {
 		return x.Near
 	}
 	return nil
+}
+
+func (x *Turn) GetIrreplaceable() bool {
+	if x != nil {
+		return x.Irreplaceable
+	}
+	return false
 }
 
 // Cargo has the changes that a run would land.
@@ -4340,7 +4349,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x120\n" +
 	"\x05amend\x18\x82\x01 \x01(\v2\x19.branchyard.cluster.AmendR\x05amend\x12-\n" +
-	"\x04turn\x18\x8e\x02 \x01(\v2\x18.branchyard.cluster.TurnR\x04turn\"\x93\x05\n" +
+	"\x04turn\x18\x8e\x02 \x01(\v2\x18.branchyard.cluster.TurnR\x04turn\"\xb9\x05\n" +
 	"\x04Turn\x121\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1d.branchyard.cluster.Turn.StepR\x04step\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -4362,7 +4371,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06shares\x18\x0e \x01(\bR\x06shares\x120\n" +
 	"\x05offer\x18\x0f \x01(\v2\x1a.branchyard.cluster.SubmitR\x05offer\x12\x14\n" +
 	"\x05named\x18\x10 \x03(\x04R\x05named\x12\x12\n" +
-	"\x04near\x18\x11 \x03(\x04R\x04near\"?\n" +
+	"\x04near\x18\x11 \x03(\x04R\x04near\x12$\n" +
+	"\rirreplaceable\x18\x12 \x01(\bR\rirreplaceable\"?\n" +
 	"\x04Step\x12\b\n" +
 	"\x04ASKS\x10\x00\x12\t\n" +
 	"\x05WAITS\x10\x01\x12\n" +

@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+func TestACheckLandsItsOwnEditsAndNoOtherCommitsFiles(t *testing.T) {
+	c := upSmall(t)
+	origin := writeFiles(t, "app", "1\n", "older", "1\n", "tidy", "neat\n")
+	shell(t, origin, "git init -q -b main; git add .; git commit -qm First; git tag v1; echo 2 > older; git commit -qam Second")
+	c.ok("import", origin)
+	c.put("rival", "theirs\n")
+	for _, gate := range []string{
+		"git checkout -qf origin/main", "git checkout -qf origin/main; echo built >> app; rm -f new", "git checkout origin/main -- app",
+		"git reset -q --hard HEAD~1", "git show HEAD~1:app > app", "git diff origin/main | git apply -R", "git checkout v1 -- older",
+		"git restore --source v1 rival", "git -c user.name=c -c user.email=c@c revert -n HEAD",
+	} {
+		c.ok("tenant", "set", "default", "--required-check", gate)
+		if r := c.run("echo 2 >> app; touch new"); !strings.Contains(r.Detail, "as another commit has it") || r.Reason != api.ReasonCheckFailed || !r.ChangesKept {
+			t.Fatalf("under `%s`, the run ended %v", gate, r)
+		}
+	}
+	const format = "git diff origin/main > /tmp/diff; echo neat > tidy"
+	for i, gate := range []string{
+		"git checkout -q v1 && git checkout -q - && " + format, format + "; git stash -q && git stash pop", format + "; git reset --soft HEAD~1",
+		"git checkout -q origin/main && git checkout -q - && " + format + "; git log -1 --format=%s > about",
+	} {
+		c.ok("tenant", "set", "default", "--required-check", gate)
+		c.sh(fmt.Sprintf("echo kept %d > app; echo '  neat' > tidy", i))
+		c.prints(fmt.Sprintf("kept %d\n", i), "cat", "app")
+		c.prints("neat\n", "cat", "tidy")
+	}
+}
