@@ -9,8 +9,9 @@ hooks='{"hooks": {"PostToolBatch": [{"hooks": [{"type": "command", "command": "b
 claude() {
 	/usr/local/lib/coding-agents/bin/claude --print --settings "$hooks" --allowedTools Grep,Glob --dangerously-skip-permissions "$@"
 }
-start() { { printf '%s\n' "$1"; cat; } | claude; } # news can be too long for an argument
-resume() { printf '%s\n' "$1" | claude --continue; }
+session=$(cat /proc/sys/kernel/random/uuid) # --continue would begin a blank one if this had moved to a work tree
+start() { { printf '%s\n' "$1"; cat; } | claude --session-id "$session"; } # news can be too long for an argument
+resume() { printf '%s\n' "$1" | claude --resume "$session"; }
 
 preface='Your work has not landed yet. Mend whatever this shows, check that your work still holds, and commit again.
 '

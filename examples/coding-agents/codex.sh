@@ -26,7 +26,9 @@ codex() {
 # Codex refuses a prompt that is not UTF-8, and news can be too long for an argument.
 as_text() { node -e 'process.stdin.setEncoding("utf8").pipe(process.stdout)'; }
 start() { { printf '%s\n' "$1"; cat; } | as_text | codex -; }
-resume() { printf '%s\n' "$1" | as_text | codex resume --last -; }
+# The first that this script began. With --last it would be any that the model has begun since, or a blank one.
+session() { find ~/.codex/sessions -name 'rollout-*.jsonl' -newer ~/.profile | sort | sed -En '1s/.*(.{36})\.jsonl$/\1/p'; }
+resume() { id=$(session); printf '%s\n' "$1" | as_text | codex resume "${id:?Codex has kept no conversation}" -; }
 
 preface='Your work has not landed yet. Mend whatever this shows, check that your work still holds, and commit again.
 '

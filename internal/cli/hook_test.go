@@ -39,10 +39,15 @@ func TestNewsIsHeardOnlyByARequestThatFollowsIt(t *testing.T) {
 	}
 	for items, want := range map[string][2]int{
 		"coa": {0, 0}, "c2oa": {2, 2}, "c2o": {2, 0}, "co2a": {2, 0}, "co2coa": {2, 2}, "c1oco2a": {2, 1},
+		"c2oaXa": {0, 0}, "c1oc2oaXco": {1, 1}, "c2oaXc2oa": {2, 2},
 	} {
 		var transcript []byte
 		for _, item := range items {
-			transcript = fmt.Appendf(transcript, `{"type": "response_item", "payload": %s}`+"\n", payloads[item])
+			if item == 'X' {
+				transcript = append(transcript, `{"type": "compacted", "payload": {"message": "a summary"}}`+"\n"...)
+			} else {
+				transcript = fmt.Appendf(transcript, `{"type": "response_item", "payload": %s}`+"\n", payloads[item])
+			}
 		}
 		if recorded, heard := progressIn(transcript, delivery); [2]int{recorded, heard} != want {
 			t.Errorf("%s has %d recorded and %d heard, want %v", items, recorded, heard, want)

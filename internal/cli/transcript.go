@@ -31,24 +31,29 @@ func progressIn(transcript []byte, delivery agent.Delivery) (recorded, heard int
 	for i := range delivery.Stale {
 		counts[tagOf(delivery, i+1)] = i + 1
 	}
-	sent := 0
+	sent, actedOn := 0, 0
 	for line := range bytes.Lines(transcript) {
 		var entry struct {
 			Type    string
 			Payload struct{ Type, Role string }
 		}
-		if json.Unmarshal(line, &entry) != nil || entry.Type != "response_item" {
+		if json.Unmarshal(line, &entry) != nil {
 			continue
 		}
 		switch item := entry.Payload; {
+		case entry.Type == "compacted": // the last answer may be only the summary, and the conversation goes on without the news
+			recorded, sent, heard = actedOn, actedOn, actedOn
+		case entry.Type != "response_item":
 		case item.Role == "developer":
 			for _, found := range tag.FindAll(line, -1) {
 				recorded = max(recorded, counts[string(found)])
 			}
 		case item.Role == "user", strings.HasSuffix(item.Type, "_call_output"): // these come between two requests
 			sent = recorded
-		case item.Role == "assistant", strings.HasSuffix(item.Type, "_call"):
+		case item.Role == "assistant":
 			heard = sent
+		case strings.HasSuffix(item.Type, "_call"):
+			heard, actedOn = sent, sent
 		}
 	}
 	return recorded, heard

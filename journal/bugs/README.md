@@ -1008,3 +1008,11 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A stopping worker lost a branch that waited in the train](stopping-worker-loses-a-branch-in-the-train.md) | checks | fixed |
 | [Runs that waited for their checks used up a worker's memory](waiting-runs-use-up-the-workers-memory.md) | checks | fixed |
 | [A set-up step and its check got different settings](step-and-check-get-different-settings.md) | checks | fixed |
+| [An imported output looked current after a refresh](imported-output-looks-current.md) | workers | fixed |
+| [A folder ignored the date that `tar` gave it](folder-times-pick-the-wrong-release.md) | workers | fixed |
+| [Python missed a refresh after a snapshot](python-misses-a-refresh-after-a-snapshot.md) | workers | fixed |
+| [A repair landed a file that the global list ignored](repair-lands-an-ignored-file.md) | git | fixed |
+| [A restart from a snapshot forgot the description](restart-from-a-snapshot-forgets-the-description.md) | workers | fixed |
+| [Codex compacted the news away](codex-compacts-the-news-away.md) | coding agents | fixed |
+| [`claude.sh` resumed a blank conversation](claude-resumes-a-blank-conversation.md) | coding agents | fixed |
+| [A restore's notes gave away hidden files](restored-notes-give-away-hidden-files.md) | tenants | fixed |

@@ -184,7 +184,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 		return saved, nil
 	}
 	saved.Changed, saved.Dir, saved.DirNs, saved.MergedAt = e.changed, e.dir, e.mtimeNs, e.mergedAt
-	saved.DirCause = uint32(e.cause)
+	saved.DirCause, saved.DirDateNs = uint32(e.cause), e.dateNs
 	saved.Replaced, saved.Tracked, saved.TrackedUntilTold = e.replaced, e.tracked, e.untilTold
 	saved.Follows, saved.Vacated, saved.Indexed, saved.Taken = e.follows, e.vacated, e.indexed, e.taken
 	if parent := b.paths[keys.Parent(e.path)]; parent != nil {

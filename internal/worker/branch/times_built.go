@@ -41,6 +41,8 @@ type buildTools struct {
 	lookedAt map[string]uint32
 	// writtenUnder has those that were running the last writer of each file that is in doubt.
 	writtenUnder map[string][]uint32
+	// metFirst has what each has looked at first since the last move: see meet.
+	metFirst map[uint32]meeting
 }
 
 // AwaitsBuildTool reports whether the branch must hear of every Stat of a path. It records no read.
@@ -80,6 +82,9 @@ func (f FS) noteLook(path string) {
 	if !known.seen[tool] {
 		known.seen[tool] = true
 		known.starts.Add(1)
+	}
+	if e != nil && e.wasUnmarked() {
+		b.meet(tool, e)
 	}
 	switch {
 	case e == nil || !e.wasUnmarked():

@@ -55,11 +55,13 @@ const (
 )
 
 // stampDir makes a directory newer than every file so far, since one may have been built from its names.
-func (b *Branch) stampDir(e *entry) { e.mtimeNs, e.cause = max(b.presentTime(), e.mtimeNs+1), byNames }
+func (b *Branch) stampDir(e *entry) {
+	e.mtimeNs, e.dateNs, e.cause = max(b.presentTime(), e.mtimeNs+1), 0, byNames
+}
 
 // stampMovedDir is stampDir for other runs' changes. If all their files have arrived, its date serves a build tool.
 func (b *Branch) stampMovedDir(e *entry, arrived bool) {
-	switch {
+	switch e.dateNs = 0; {
 	case e.cause == byHalves:
 		b.stampDir(e)
 		e.cause = byHalves
@@ -73,7 +75,7 @@ func (b *Branch) stampMovedDir(e *entry, arrived bool) {
 
 // touchTarget is stampDir for a folder that a build tool has just filled.
 func (b *Branch) touchTarget(e *entry) {
-	e.mtimeNs, e.cause = b.nextTime(), byBuild // it is an output, which a later arrival must follow
+	e.mtimeNs, e.dateNs, e.cause = b.nextTime(), 0, byBuild // it is an output, which a later arrival must follow
 	for _, child := range e.children {
 		if child.file != nil {
 			child.file.asked = true
@@ -128,6 +130,8 @@ func (b *Branch) noteVanished(e *entry) {
 // dirTime returns the time to show for a directory.
 func (b *Branch) dirTime(e *entry) (int64, error) {
 	switch {
+	case e.dateNs != 0:
+		return e.dateNs, nil
 	case b.times.folders.dated != nil && e.path != "":
 	case e.bare(): // it is the branch's own, and may be an output
 		return max(b.started, e.mtimeNs), nil

@@ -44,3 +44,41 @@ func (w ownWrite) mayFeed(other ownWrite) bool {
 	isOlder := other.base.GetKind() == pb.Entry_FILE && filetime.StampOf(other.base).Compare(filetime.StampOf(w.base)) < 0
 	return w.contentRead && w.readAfter < other.revision && !isOlder
 }
+
+// Where nothing is marked, an edit of the branch's and a rival's file may each be the other's output. A move leaves the
+// edit older. But make and ninja look at a target before its sources, so the side that one meets first has the outputs.
+
+// A meeting is a build tool's first look at either side.
+type meeting struct {
+	arrivals int
+	// rivalsNs is the time of the rivals' newest file that it has met, or zero if it met an edit first.
+	rivalsNs int64
+}
+
+// meet comes before a build tool is shown a file that was committed without a mark. It times an edit after the rivals'
+// files that may be built from it.
+func (b *Branch) meet(tool uint32, e *entry) {
+	known, arrivals := &b.times.tools, b.times.arrivals
+	if len(arrivals) == 0 || !e.isFile() {
+		return
+	}
+	if known.metFirst == nil {
+		known.metFirst = map[uint32]meeting{}
+	}
+	first := known.metFirst[tool]
+	isFirst := first.arrivals != len(arrivals)
+	switch {
+	case !e.changed && b.committedTime(e) >= arrivals[0].First:
+		if isFirst {
+			known.metFirst[tool] = meeting{len(arrivals), e.shownNs}
+		} else if first.rivalsNs != 0 {
+			known.metFirst[tool] = meeting{len(arrivals), max(first.rivalsNs, e.shownNs)}
+		}
+	case !e.isEdited() || b.timeOf(e.file) > arrivals[len(arrivals)-1].Last:
+	case isFirst:
+		known.metFirst[tool] = meeting{arrivals: len(arrivals)}
+	case b.timeOf(e.file) < first.rivalsNs:
+		b.stamp(e.file)
+		b.awaitClock()
+	}
+}

@@ -448,3 +448,57 @@ func TestAFolderIsDatedAgainAtEachVersion(t *testing.T) {
 	must(t, err)
 	tool.make("out", false)
 }
+
+// Until make runs, both agents make the same calls. Only its rules say which of the two files is the output.
+func TestAnUnmarkedOutputIsOlderThanItsSourceWhoeverWroteIt(t *testing.T) {
+	for _, rules := range []makefile{{{"a", "b"}}, {{"b", "a"}}} {
+		s := newStory(t, 0)
+		s.rules = rules
+		b, rival := s.branch(), s.branch()
+		s.program(b, false).read("a")
+		s.program(b, false).write("b", "ours")
+		s.program(rival, false).write("a", "theirs")
+		s.w.Commit(rival)
+		_, err := b.Refresh(s.w)
+		must(t, err)
+		s.program(b, true).make(rules[0][0], false)
+	}
+}
+
+func TestARefreshAfterASnapshotGivesAFileOfTheSameSizeALaterSecond(t *testing.T) {
+	w := workspace(t)
+	w.Pass(w.Now().Truncate(time.Second).Add(1100 * time.Millisecond).Sub(w.Now()))
+	land(t, w, write("n", "6\n"))
+	w.Pass(10 * time.Millisecond)
+	options := branch.Options{WriteTimes: &filetime.Issuer{Sleep: w.Pass}, Resumes: true}
+	b := w.Branch(options)
+	before, saved := timeOf(t, b, "n"), save(t, b)
+	land(t, w, write("n", "7\n"))
+	w.Pass(10 * time.Millisecond)
+	b = w.Branch(options)
+	_, err := b.Resume(saved, nil, w)
+	must(t, err)
+	_, err = b.Refresh(w)
+	must(t, err)
+	if after := timeOf(t, b, "n"); after/1e9 <= before/1e9 {
+		t.Errorf("the time went from %d to %d", before, after)
+	}
+}
+
+func TestAFolderKeepsItsDateUntilItsNamesChange(t *testing.T) {
+	const date = 1_000_000_000_000_000_000
+	s := newStory(t, 0)
+	b := s.branch()
+	s.program(b, false).write("src/new", "")
+	must(t, errors.Join(branch.FS{Branch: b}.SetMtime("src", date), b.Rename("src", "moved")))
+	saved := save(t, b)
+	b = s.branch()
+	must(t, b.Load(saved))
+	p := s.program(b, false)
+	if got := p.timeOf("moved"); got != date {
+		t.Errorf("after a rename and a move, the folder has the time %d", got)
+	}
+	if p.write("moved/newer", ""); p.timeOf("moved") == date {
+		t.Error("a new name left the folder its date")
+	}
+}

@@ -100,5 +100,6 @@ func (s *session) restart() error {
 	if from.drops &^= dropDescription; !s.spec.Open {
 		from.drops &^= dropRepairs | dropRefreshes
 	}
+	defer s.account.keep(from.drops)()
 	return s.begin(from)
 }

@@ -175,6 +175,23 @@ func (a *account) load(from *pb.MovingRun) {
 	}
 }
 
+// keep returns a function that puts back what is not dropped, after a load has replaced it with a snapshot's.
+func (a *account) keep(dropped drops) (putBack func()) {
+	message, _ := a.ownMessage.Load().(string)
+	author, _ := a.author.Load().(string)
+	readHistory, refreshed := a.readHistory.Load(), a.refreshed
+	return func() {
+		if dropped&dropDescription == 0 {
+			a.ownMessage.Store(message)
+			a.author.Store(author)
+			a.readHistory.CompareAndSwap(false, readHistory)
+		}
+		if dropped&dropRefreshes == 0 {
+			a.refreshed = max(a.refreshed, refreshed)
+		}
+	}
+}
+
 // save leaves undoneEarlier and the repository to saveBranch.
 func (s *standing) save(to *pb.MovingRun) {
 	saved, rest := to.Saved, to.Standing

@@ -56,9 +56,11 @@ func (r Rules) CanAskContext(key string) bool {
 }
 
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
-// A git note is for those who can see the path that it is about.
+// A git note is for those who can see the path that it is about. One that tells of every file needs more.
 func (r Rules) CanUseContext(key string) bool {
-	if path, isNote := GitNotePath(key); isNote {
+	if strings.HasPrefix(key, GitRestored) {
+		return r.CanRead("")
+	} else if path, isNote := GitNotePath(key); isNote {
 		return r.CanSee(path)
 	}
 	if strings.HasPrefix(key, MarkerPrefix) {

@@ -383,6 +383,7 @@ func (m *SavedEntry) CloneVT() *SavedEntry {
 	r.TrackedUntilTold = m.TrackedUntilTold
 	r.DirNs = m.DirNs
 	r.DirCause = m.DirCause
+	r.DirDateNs = m.DirDateNs
 	if rhs := m.Listing; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1348,6 +1349,9 @@ func (this *SavedEntry) EqualVT(that *SavedEntry) bool {
 		return false
 	}
 	if this.DirCause != that.DirCause {
+		return false
+	}
+	if this.DirDateNs != that.DirDateNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2648,6 +2652,13 @@ func (m *SavedEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DirDateNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirDateNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.DirCause != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirCause))
@@ -4249,6 +4260,9 @@ func (m *SavedEntry) SizeVT() (n int) {
 	}
 	if m.DirCause != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirCause))
+	}
+	if m.DirDateNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirDateNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7627,6 +7641,25 @@ func (m *SavedEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirCause |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirDateNs", wireType)
+			}
+			m.DirDateNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirDateNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13013,6 +13046,25 @@ func (m *SavedEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirCause |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirDateNs", wireType)
+			}
+			m.DirDateNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirDateNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

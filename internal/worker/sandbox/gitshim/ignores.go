@@ -3,6 +3,7 @@ package gitshim
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -15,13 +16,18 @@ import (
 const excludesSetting = "core.excludesFile"
 
 // shareGlobalIgnores brings gitcall.GlobalIgnores up to date, before a command that tells which files are ignored.
+// A home without a list is no word on one that another home had, as that of the agent before a repair or a snapshot.
 func (c *command) shareGlobalIgnores() error {
 	if !c.scans && c.name != "check-ignore" && !hasOption(c.args, "--untracked", "--exclude-standard") {
 		return nil
 	}
 	copied := absolute(gitcall.GlobalIgnores)
-	list, _ := os.ReadFile(c.globalIgnores()) // git too does without one that it cannot read
-	if before, _ := os.ReadFile(copied); bytes.Equal(before, list) {
+	home := fmt.Appendf(nil, "\n# from %.8x\n", sha256.Sum256(fmt.Appendln(nil, os.Getenv("BRANCHYARD_RUN"), os.Getenv("BRANCHYARD_ATTEMPT"), os.Getenv("HOME"))))
+	list, err := os.ReadFile(c.globalIgnores()) // git too does without one that it cannot read
+	if len(list) > 0 {
+		list = append(list, home...)
+	}
+	if before, _ := os.ReadFile(copied); bytes.Equal(before, list) || err != nil && !bytes.HasSuffix(before, home) {
 		return nil
 	}
 	next := fmt.Sprint(copied, ".", os.Getpid())
