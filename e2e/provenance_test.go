@@ -67,7 +67,7 @@ func TestARestoreKeepsTheBlobsThatEachReleaseImported(t *testing.T) {
 			fromOld := c.restoredFrom(old)
 			fromOld.exportsVerbatim(repo, "git.bat git.png")
 			verbatim := "git.bat git.png run.bat run.png"
-			if release == "fd003297" || release == lastRelease {
+			if release == "fd003297" || release == "114f150c" || release == lastRelease {
 				verbatim = "git.bat git.png"
 			}
 			fromOld.exportsVerbatim(t.TempDir(), verbatim)

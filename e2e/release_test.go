@@ -13,7 +13,7 @@ import (
 )
 
 // lastRelease is the one from which a rolling upgrade must work.
-const lastRelease = "114f150c"
+const lastRelease = "1cf97474"
 
 // releases has the commits whose stored data every later version must open, each with a way to its binary.
 var releases = map[string]func() (string, error){
@@ -21,6 +21,7 @@ var releases = map[string]func() (string, error){
 	"9887434":   sync.OnceValues(func() (string, error) { return buildRelease("9887434") }),
 	"b275c58":   sync.OnceValues(func() (string, error) { return buildRelease("b275c58") }),
 	"fd003297":  sync.OnceValues(func() (string, error) { return buildRelease("fd003297") }),
+	"114f150c":  sync.OnceValues(func() (string, error) { return buildRelease("114f150c") }),
 	lastRelease: sync.OnceValues(func() (string, error) { return buildRelease(lastRelease) }),
 }
 

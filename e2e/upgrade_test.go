@@ -140,7 +140,7 @@ func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
 	back := newCluster(t)
 	back.program = old.program
 	back.ok(append([]string{"up"}, oneOfEach...)...)
-	contains(t, back.exits(1, "restore", after).stderr, "has format 2")
+	contains(t, back.exits(1, "restore", after).stderr, "has format 3")
 	back.ok("restore", before)
 	back.ok("down")
 	contains(t, old.exits(1, "backup", filepath.Join(t.TempDir(), "backup")).stderr, "older than the cluster")
@@ -148,10 +148,10 @@ func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
 	for _, node := range []string{"sequencer-1", "worker-2"} {
 		data := filepath.Join(c.dir, "data", node)
 		eventually(t, node+" marks its folder", func() bool {
-			return bytes.Contains(succeeds(os.ReadFile(filepath.Join(data, "OWNER")))(t), []byte("release 0.6"))
+			return bytes.Contains(succeeds(os.ReadFile(filepath.Join(data, "OWNER")))(t), []byte("release 0.7"))
 		})
 		c.ok("node", "stop", node)
-		contains(t, old.exits(1, "node", "start", node).stderr, "release 0.6 or later")
+		contains(t, old.exits(1, "node", "start", node).stderr, "release 0.7 or later")
 
 		if err := os.RemoveAll(data); err != nil {
 			t.Fatal(err)
@@ -171,15 +171,16 @@ func TestTheLastReleaseIsShutOutOnceEveryNodeIsUpgraded(t *testing.T) {
 	}
 }
 
-func TestNoCheckHasASetUpWhileAWorkerMayPassOverIt(t *testing.T) {
+func TestWhatAnOldNodeWouldPassOverWaitsForTheUpgrade(t *testing.T) {
 	c, _ := upRelease(t, lastRelease, oneOfEach...)
 	const prelude = pythonRaises + `
 from branchyard.cluster import Cluster, ClusterError
-cluster, request = Cluster.from_environment(), {"tenant": {"name": "red", "requiredCheck": ["true"], "checkSetup": ["true"]}}
+cluster, request = Cluster.from_environment(), {"tenant": {"name": "red", "requiredCheck": ["true"], "checkBatch": 4}}
 `
 	for _, node := range []string{"store-1", "sequencer-1", "gateway-1", "worker-1"} {
 		if node == "worker-1" {
 			c.python(prelude + `raises(ClusterError, cluster.call, "SetTenant", request)`)
+			contains(t, c.try("retain", "--age", "30d").stderr, "until every node is upgraded")
 			for _, queues := range []string{"--queue=false", "--queue"} {
 				contains(t, c.try("run", queues, "--mend", "--repair", "true", "--", "true").stderr, "until every node has")
 			}
@@ -187,6 +188,6 @@ cluster, request = Cluster.from_environment(), {"tenant": {"name": "red", "requi
 		c.ok("node", "stop", node)
 		c.ok("node", "start", node)
 	}
-	c.python(prelude + `assert cluster.call("SetTenant", request)["checkSetup"] == ["true"]`)
+	c.python(prelude + `assert cluster.call("SetTenant", request)["checkBatch"] == 4`)
 	eventually(t, "a run may ask to mend", func() bool { return c.try("run", "--mend", "--repair", "true", "--", "true").code == 0 })
 }

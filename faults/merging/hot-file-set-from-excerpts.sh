@@ -2,13 +2,13 @@
 # A typed call on a large, edited lockfile fetches only its key's line. The run must still land that key and no other change, when it
 # later reads the file, refreshes, takes a snapshot or (CASE=checked) is checked,
 # after rivals' edits, a collection and a store's restart.
-# With CASE=old-store the store is of 0.5, which sends no such excerpt.
+# With CASE=old-store the store is of 0.6, which sends no such excerpt.
 # Breaks, if it fails: docs/merging.md, changes to different entries merge.
 # Other cases: old-store checked
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/rules.sh"
 stores=$BY
-[ "${CASE:-}" != old-store ] || stores=$(realpath "${BY_05:?set BY_05 to the binary of 0.5}")
+[ "${CASE:-}" != old-store ] || stores=$(realpath "${BY_06:?set BY_06 to the binary of 0.6}")
 must "$stores" up --sequencers 1 --stores 1 --gateways 1 --workers 1
 must by node stop worker-1; must by node start worker-1
 seq -f 'pkg%06g=0' 40000 >want; put deps.lock <want

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# The queue, runs' snapshots, kept changes, images and imported git history of 0.5 open whole, from its folder and from its backup.
+# The queue, runs' snapshots, kept changes, images and imported git history of 0.6 open whole, from its folder and from its backup.
 # Releases before 0.4 had none of them but kept changes: TestDataOfTheReleaseOpensWhole has the rest, for every release.
-# Other cases: backup 0.4 0.4-backup
+# Other cases: backup 0.5 0.5-backup 0.4 0.4-backup
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/image.sh"
 new=$BY
-case ${CASE:-} in 0.4*) BY=${BY_04:?} ;; *) BY=${BY_05:?} ;; esac
+case ${CASE:-} in 0.4*) BY=${BY_04:?} ;; 0.5*) BY=${BY_05:?} ;; *) BY=${BY_06:?} ;; esac
 up
 must git init repo; echo one >repo/list; GIT_AUTHOR_NAME=Ann commit repo first
 echo two >>repo/list; GIT_AUTHOR_NAME=Bob commit repo second

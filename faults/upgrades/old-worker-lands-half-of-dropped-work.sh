@@ -1,11 +1,11 @@
 #!/bin/bash
-# What a new worker stores for 0.5 to read must be the whole of the work: on an old worker it
+# What a new worker stores for 0.6 to read must be the whole of the work: on an old worker it
 # lands neither half of it nor over the rival's commit, and a repair is told of the dropped write.
 # With CASE=rebased the branch goes on to edit another of the rival's files, so that its work has two forks.
 # Breaks, if it fails: O4, and promise 2.
 # Other cases: snapshot rebased
 . "$(dirname "$0")/../lib.sh"
-OLD=$(realpath "${BY_05:?set BY_05 to the binary of 0.5}")
+OLD=$(realpath "${BY_06:?set BY_06 to the binary of 0.6}")
 must "$OLD" up --sequencers 1 --stores 1 --gateways 1 --workers 2
 land 'echo old_name >lib; echo old_name >main'
 for node in store-1 sequencer-1 worker-1; do must by node stop $node; must by node start $node; done

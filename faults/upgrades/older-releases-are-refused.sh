@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Nodes and programs from before 0.5 are refused before they do harm, and are told what to do. The plain case is 0.4.
-# With CASE=unfinished, a worker of 0.4 is left over from an upgrade to 0.5 when this one begins.
+# Nodes and programs from before 0.6 are refused before they do harm, and are told what to do. The plain case is 0.5.
+# With CASE=unfinished, a worker of 0.5 is left over from an upgrade to 0.6 when this one begins.
 # Breaks, if it fails: docs/operations.md, "Upgrades".
-# Other cases: 0.3 0.1 unfinished
+# Other cases: 0.4 0.3 0.1 unfinished
 . "$(dirname "$0")/../lib.sh"
 . "$LIB/image.sh"
-case ${CASE:-} in 0.1) OLD=${BY_OLD:?} ;; 0.3) OLD=${BY_03:?} ;; *) OLD=${BY_04:?} ;; esac
+case ${CASE:-} in 0.1) OLD=${BY_OLD:?} ;; 0.3) OLD=${BY_03:?} ;; 0.4) OLD=${BY_04:?} ;; *) OLD=${BY_05:?} ;; esac
 # refused TEXT COMMAND...
 refused() {
 	! timeout 60 "${@:2}" >said 2>&1 || fail "${*:2} was not refused"
@@ -28,14 +28,14 @@ must "$OLD" up --stores 1 --gateways 1 --workers 2
 must "$OLD" run -- sh -c 'echo precious >file'
 
 if [ "${CASE:-}" = unfinished ]; then
-	for program in "${BY_05:?}" "$BY"; do
+	for program in "${BY_06:?}" "$BY"; do
 		for node in store-1 sequencer-{1,2,3} worker-1 gateway-1; do must by node stop $node; must "$program" node start $node; done
 	done
-	within 60 told worker-2 || fail "the worker of 0.4 was not told"
+	within 60 told worker-2 || fail "the worker of 0.5 was not told"
 	for n in $(seq 10); do
 		land "echo $n >file; branchyard snapshot"
 		by run --id "run-$n" -- true >/dev/null 2>&1 || fail "a run failed beside the old worker"
-		[ "$(by receipt "run-$n" --json | jq -r .worker)" = worker-1 ] || fail "a worker of 0.4 took a run"
+		[ "$(by receipt "run-$n" --json | jq -r .worker)" = worker-1 ] || fail "a worker of 0.5 took a run"
 	done
 	exit 0
 fi
@@ -43,7 +43,7 @@ fi
 # This program beside the old cluster.
 refused 'take the backup with the program that they run' "$BY" backup saved
 refused 'older version' "$BY" rotate certificates
-[ -z "${CASE:-}" ] || refused 'older version' "$BY" rotate token
+[[ ${CASE:-} != 0.[13] ]] || refused 'older version' "$BY" rotate token
 for node in gateway-1 store-1; do
 	must by node stop $node
 	kept_out "$BY" $node

@@ -93,7 +93,7 @@ func Family(name, short string, commands ...*cobra.Command) *cobra.Command {
 }
 
 // release is a number in the changelog. Between releases it names the next one, and an archive's linker may set it.
-var release = "0.6-dev"
+var release = "0.7-dev"
 
 // Version returns the release's number.
 func Version() string { return release }

@@ -4,15 +4,14 @@ import (
 	"bytes"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // giveAge marks a file that a backup has as built, and keeps the stamp of one that changes only its permissions.
-func (i *importer) giveAge(m *pb.Mutation, file *uploaded, old *pb.Entry, oldHash []byte) {
+func giveAge(m *pb.Mutation, file *uploaded, old *pb.Entry, oldHash []byte) {
 	switch {
-	case m == nil || m.Op != pb.Mutation_PUT_FILE || !upgrade.Complete(i.gateway.currentRoster().config):
+	case m == nil || m.Op != pb.Mutation_PUT_FILE:
 	case !m.Creates && !m.Retypes && bytes.Equal(oldHash, m.Body.Sha256):
 		m.Age, m.MtimeNs = filetime.StampOf(old).Age(old.Age.GetBuilt()), old.MtimeNs
 	default:

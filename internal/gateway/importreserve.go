@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -29,11 +30,10 @@ var (
 	errNotSent = errors.New("the import reserved its paths, and was not sent")
 )
 
-// whyUnsent returns how a caller's unused reservation ends. A client of 0.5 whose stream breaks looks for its import
+// whyUnsent returns how a caller's unused reservation ends. A client of 0.6 whose stream breaks looks for its import
 // under another id only if this run was lost, so it must still be told that.
 func whyUnsent(who *caller) error {
-	const knowsClosed = 6
-	if who.release < knowsClosed {
+	if who.release < upgrade.This {
 		return errNotSent
 	}
 	return errLetGo

@@ -83,11 +83,6 @@ func checkFileCall(request *api.ExecRequest) error {
 	return limits.CheckPath(path)
 }
 
-// lacksFileCalls knows the answer of a worker that did not see the path.
-func lacksFileCalls(request *api.ExecRequest, refusal string) bool {
-	return cmp.Or(request.GetReadFile(), request.GetWriteFile()) != "" && refusal == "there is no command to start"
-}
-
 func checkCall(call string) error {
 	if call == "" || len(call) > maxCallLength {
 		return invalid("the field \"call\" must be 1 to %d bytes, and the same only when a request is repeated", maxCallLength)
@@ -102,9 +97,7 @@ func (g *gateway) drive(ctx context.Context, request *pb.Drive) (*api.BranchRepl
 		request.Tenant, request.ConfigEpoch = live.Tenant, callerOf(ctx).roster.config.Epoch
 		calling, cancel := context.WithTimeout(ctx, drivePatience)
 		defer cancel()
-		if driven, _ := workerapi.Drive.Call(calling, worker, request); lacksFileCalls(request.GetExec(), driven.GetInvalid()) {
-			return nil, invalid("run %s: %s is of release 0.5, and cannot read or write a branch's files: upgrade it, or use `branch exec`", request.Run, live.Worker)
-		} else if driven.GetInvalid() != "" {
+		if driven, _ := workerapi.Drive.Call(calling, worker, request); driven.GetInvalid() != "" {
 			return nil, invalid("run %s: %s", request.Run, driven.Invalid)
 		} else if driven.GetReply() != nil {
 			return driven.Reply, nil

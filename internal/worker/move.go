@@ -98,8 +98,6 @@ type offer struct {
 
 	fetching sync.Mutex
 	claimed  bool
-	// takesAll is what that worker has said of itself.
-	takesAll bool
 }
 
 // offer makes a call of workerapi.Move, and reports whether any worker began to fetch the branch.
@@ -129,13 +127,12 @@ func (w *worker) offer(ctx context.Context, gateway *rpc.Client, run *liveRun) (
 		<-ctx.Done()
 		return context.Cause(ctx)
 	}
-	to := lifecycle.Destination{Send: send, Release05: !o.takesAll}
 	if w.serving.Err() != nil {
-		return true, run.open.Move(to)
+		return true, run.open.Move(send)
 	}
 	unhurried, release := w.whileServing(ctx)
 	defer release()
-	return true, run.open.MoveWhenIdle(unhurried, to)
+	return true, run.open.MoveWhenIdle(unhurried, send)
 }
 
 func moveError(answer *pb.Executed, err error) error {
@@ -160,7 +157,7 @@ func (w *worker) fetchMove(_ context.Context, request *pb.FetchMove) (fetched *p
 	if first := request.Part == pb.FetchMove_REQUEST; first == o.claimed {
 		return nil, errNotOnOffer
 	} else if first {
-		o.claimed, o.takesAll = true, request.TakesAll
+		o.claimed = true
 		o.progress.Reset(2 * movePatience) // commands have their time to end
 		close(o.asked)
 	}

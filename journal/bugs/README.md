@@ -1016,3 +1016,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Codex compacted the news away](codex-compacts-the-news-away.md) | coding agents | fixed |
 | [`claude.sh` resumed a blank conversation](claude-resumes-a-blank-conversation.md) | coding agents | fixed |
 | [A restore's notes gave away hidden files](restored-notes-give-away-hidden-files.md) | tenants | fixed |
+| [Every gate of an upgrade was open beside release 0.6](two-builds-share-a-release-number.md) | upgrade | fixed |

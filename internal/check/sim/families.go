@@ -177,7 +177,7 @@ func (w witnessSandbox) Pack(bool) (lifecycle.Pieces, error) { return lifecycle.
 
 func (s *simulation) move(open *lifecycle.Open, witness []byte) error {
 	open.SetSandbox(witnessSandbox(witness))
-	return open.Move(nil, "", lifecycle.Destination{Send: s.sendMove})
+	return open.Move(nil, "", s.sendMove)
 }
 
 // A moveName is the same in each copy of a request to move a run.

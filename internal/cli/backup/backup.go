@@ -30,9 +30,9 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
-// A backup of a cluster that has been upgraded to 0.6 has the later format, so that 0.5 refuses it. That program would drop
-// files' ages and some settings. An earlier one can still be restored there, to go back.
-const firstFormat, format = 1, 2
+// A backup of a cluster that has been upgraded to 0.7 has the latest format, so that 0.6 refuses it. That program would drop
+// some settings and parts of snapshots. One taken sooner can still be restored there, to go back.
+const firstFormat, lastReleasesFormat, format = 1, 2, 3
 
 const (
 	manifestName = "branchyard.json"
@@ -179,7 +179,7 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 			used := committedBytes(status)
 			written := format
 			if caller.OldestRelease < upgrade.This {
-				written = firstFormat
+				written = lastReleasesFormat
 			}
 			return &manifest{written, head, tenants, policy.Text, caller.Cluster, origins, images, hadSecrets, status.KeepVersions, status.KeepAge, used, policy, oldest}, err
 		}

@@ -10,8 +10,8 @@ import (
 
 // Releases are numbered by what follows "0.". Nodes of This one serve beside those of the Last, and of no other.
 const (
-	This = 6
-	Last = 5
+	This = 7
+	Last = 6
 )
 
 // Complete reports whether every node, even one that is down, has this release. From then on no node talks to an older

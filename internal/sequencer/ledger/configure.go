@@ -85,8 +85,6 @@ func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
 		return fmt.Errorf("%q cannot name a tenant: use 1 to %d bytes of text with no slash or space", name, limits.NameLength)
 	case current == nil && len(l.state.tenants) >= maxTenants:
 		return fmt.Errorf("a cluster may have at most %d tenants", maxTenants)
-	case len(next.CheckSetup) > 0 && !upgrade.Complete(l.state.config):
-		return errors.New("some nodes have an older version, which would run checks without their set-up: upgrade or remove them first")
 	case next.CheckBatch > 1 && !upgrade.Complete(l.state.config):
 		return errors.New("some nodes have an older version, which knows no batches: upgrade or remove them first")
 	case len(next.HiddenKeys) > 0 && !upgrade.Complete(l.state.config):

@@ -13,10 +13,7 @@ import (
 )
 
 // A commitValidator says whether reads are current, and what a commit would change. It knows nothing of who waits.
-type commitValidator struct {
-	*term
-	oldDeletions oldDeletions
-}
+type commitValidator struct{ *term }
 
 func (cv *commitValidator) check(read *question) *pb.Response {
 	if err := cv.checkFork(read.since); err != nil {

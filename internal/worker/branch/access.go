@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -29,15 +28,12 @@ type Settings struct {
 	// Collects says that `retain` is set.
 	Collects bool
 	Images   []*api.Image
-	// DropsAges says that some node would not keep a file's age.
-	DropsAges bool
 }
 
 // NewSettings parses a configuration. A policy that this build cannot parse merges nothing, which is safe.
 func NewSettings(config *pb.Config) *Settings {
 	s := &Settings{Epoch: config.Epoch, Tenants: make(map[string]*api.Tenant, len(config.Tenants)), PolicyText: config.Policy}
 	s.PolicyVersion, s.Images, s.Collects = config.PolicyVersion, config.Images, config.KeepVersions > 0
-	s.DropsAges = !upgrade.Complete(config)
 	if parsed, err := policy.Parse(config.Policy); err == nil {
 		s.Policy = parsed
 	}

@@ -27,15 +27,15 @@ func (s *sealer) stampEffects() {
 	if len(written) == 0 {
 		return
 	}
-	now, storesAges := s.world.Now().UnixNano(), !s.world.Settings().DropsAges
+	now := s.world.Now().UnixNano()
 	first, fresh := now, written[:0]
 	for _, m := range written {
 		e := s.paths[m.Key]
 		f, carried := e.file, e.file.carried
-		if !storesAges || !f.isOutput() && (m.Op == pb.Mutation_EDIT_FILE || m.Creates && carried.Compare(renamedOutput) > 0) {
+		if !f.isOutput() && (m.Op == pb.Mutation_EDIT_FILE || m.Creates && carried.Compare(renamedOutput) > 0) {
 			carried = filetime.Stamp{}
 		}
-		if m.Age, m.MtimeNs = carried.Age(f.isOutput() && storesAges), carried.Ns; m.Age != nil {
+		if m.Age, m.MtimeNs = carried.Age(f.isOutput()), carried.Ns; m.Age != nil {
 			m.Age.FillsTarget = s.fillsTarget(e)
 		}
 		if carried.Place == 0 {

@@ -56,12 +56,8 @@ type Parcel struct {
 	Scratch Pieces
 }
 
-// A Destination is the worker that has asked for a branch.
-type Destination struct {
-	Send func(*pb.Execute, *Parcel) error
-	// Release05 says that it would ignore the newer fields of a pb.MovingRun.
-	Release05 bool
-}
+// A Destination offers a branch to the worker that has asked for it.
+type Destination func(*pb.Execute, *Parcel) error
 
 // moveMemory is a share of its own, so that branches can leave a worker whose memory they have filled.
 func (r *Run) moveMemory() memorypool.Share { return r.host.Memory.For("(moving)") }
@@ -89,7 +85,7 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, to Destination) (err er
 			s.Output.release()
 		}
 	}()
-	parcel, size, release, err := o.pack(calls, untold, to)
+	parcel, size, release, err := o.pack(calls, untold)
 	if err != nil {
 		return err
 	}
@@ -97,11 +93,11 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, to Destination) (err er
 	move := &pb.Move{Attempt: s.currentAttempt(), Number: s.moves.Add(1), Ordinal: s.ordinal + spareOrdinals, StateBytes: size}
 	spec := s.spec.CloneVT()
 	spec.TimeoutMs = uint32(s.timeLimit().Milliseconds())
-	sending := to.Send(&pb.Execute{
+	sending := to(&pb.Execute{
 		Spec: spec, Move: move, Restart: true, Detach: true, LostWorker: s.host.Name,
 		ConfigEpoch: world{Run: s.Run}.Settings().Epoch,
 	}, parcel)
-	// Whatever Send says, only the leader knows who has the run.
+	// Whatever that worker says, only the leader knows who has the run.
 	err = s.amend(s.lease, &pb.Amend{ClosedMove: move.Number})
 	if _, ended := errors.AsType[*over](err); ended || errors.Is(err, errFenced) || s.lease.Err() != nil {
 		s.kill(errMoved)
@@ -111,20 +107,14 @@ func (o *Open) Move(calls *pb.SavedCalls, untold string, to Destination) (err er
 }
 
 // pack returns the paused branch, and the size of its state. That borrows memory until release is called.
-func (o *Open) pack(calls *pb.SavedCalls, untold string, to Destination) (parcel *Parcel, size int64, release func(), err error) {
+func (o *Open) pack(calls *pb.SavedCalls, untold string) (parcel *Parcel, size int64, release func(), err error) {
 	s := o.session
-	if to.Release05 && s.needsSetAside() {
-		return nil, 0, nil, errSetAside
-	}
 	output := &pb.SavedMove{}
 	s.Output.save(output)
 	const onTheirWay = 2 * PieceBytes
 	moving, release, lostFiles, err := s.saveForMove(int64(output.SizeVT()+calls.SizeVT()+s.work.save().SizeVT()) + onTheirWay)
 	if err != nil {
 		return nil, 0, nil, err
-	}
-	if to.Release05 {
-		o.reportOldFiles(calls)
 	}
 	move := moving.Saved.Move
 	move.Start, move.End, move.OutputDropped = output.Start, output.End, output.OutputDropped

@@ -67,7 +67,7 @@ func (p *process) move() {
 		}
 		return nil
 	}
-	if err := p.Open.Move(nil, "", lifecycle.Destination{Send: send}); err != nil {
+	if err := p.Open.Move(nil, "", send); err != nil {
 		p.cluster.t.Errorf("the branch did not move: %v", err)
 		return
 	}

@@ -14,7 +14,6 @@ func (w *Workspace) SetPolicy(text string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	version := uint64(len(w.versions))
-	settings := branch.NewSettings(&pb.Config{Policy: text, PolicyVersion: version, Tenants: slices.Collect(maps.Values(w.settings.Tenants))})
-	settings.DropsAges, w.settings = w.settings.DropsAges, settings
+	w.settings = branch.NewSettings(&pb.Config{Policy: text, PolicyVersion: version, Tenants: slices.Collect(maps.Values(w.settings.Tenants))})
 	w.changedAt[keys.Policy()], w.versions = version, append(w.versions, w.versions[version-1])
 }

@@ -1,16 +1,16 @@
 #!/usr/bin/env bash
-# A cluster of 0.5 is upgraded node by node while 0.5's command line and Python package keep it busy. No call fails, each effect
+# A cluster of 0.6 is upgraded node by node while 0.6's command line and Python package keep it busy. No call fails, each effect
 # lands once, no check is passed over, no build stays stale and a watch misses nothing. Backups taken on the way restore whole.
 # With CASE=gateways-first the order is another, and every role is mixed at once. With CASE=new-program this version's
 # command line does the work. With CASE=flood the last step meets more runs than the workers hold, so that they wait in the queue.
-# With CASE=undone the operator goes back to 0.5 before the last step.
+# With CASE=undone the operator goes back to 0.6 before the last step.
 # Breaks, if it fails: docs/operations.md, "Upgrades".
 # Other cases: new-program gateways-first undone flood
 # Takes: 120 s
 . "$(dirname "$0")/../lib.sh"
-OLD=${BY_05:?} user=$BY_05 whole=()
+OLD=${BY_06:?} user=$BY_06 whole=()
 [ "${CASE:-}" != new-program ] || user=$BY whole=(--overwrite)
-# upgrade NODE restarts it with this version, and upgrade -NODE with 0.5.
+# upgrade NODE restarts it with this version, and upgrade -NODE with 0.6.
 upgrade() {
 	local program=$BY; [[ $1 != -* ]] || program=$OLD
 	must by node stop "${1#-}"; must "$program" node start "${1#-}"
@@ -31,7 +31,7 @@ if [ "${CASE:-}" = flood ]; then
 	exit 0
 fi
 
-must git -C "$SRC" archive -o "$T/python.tar" 114f150c python; tar -xf python.tar
+must git -C "$SRC" archive -o "$T/python.tar" 1cf97474 python; tar -xf python.tar
 must "$OLD" up --gateways 2 --workers 2
 land "printf 'out: src\n\tcat src >out\n' >Makefile; echo 0 >src; make; echo ok >conf; mkdir pairs; touch pairs/0-a"
 printf '[[merge]]\npath = "conf"\nrule = "lines"\ncheck = "! grep bad conf"\n' >policy.toml; must "$OLD" policy set policy.toml

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# An open branch on a worker of 0.5 hears of a conflict, and moves to a new worker. It must be repaired there, and land whole.
+# An open branch on a worker of 0.6 hears of a conflict, and moves to a new worker. It must be repaired there, and land whole.
 # With CASE=back it moves the other way.
 # Breaks, if it fails: docs/operations.md, a rolling upgrade fails no run.
 # Other cases: back
 . "$(dirname "$0")/../lib.sh"
-OLD=$(realpath "${BY_05:?set BY_05 to the binary of 0.5}")
+OLD=$(realpath "${BY_06:?set BY_06 to the binary of 0.6}")
 must "$OLD" up --sequencers 1 --stores 1 --gateways 1 --workers 2
 land 'echo 1 >count'
 must by node stop worker-2 # stopping one worker at a time decides where the run goes
