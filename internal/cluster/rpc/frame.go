@@ -24,8 +24,8 @@ import (
 const protocolPrefix = "branchyard/"
 
 // protocols are offered in the TLS handshake, so that each end learns the other's release. All have one framing.
-// The last is that of every release before 0.5, and lets such a node be told why it is refused.
-var protocols = []string{fmt.Sprint(protocolPrefix, upgrade.This), fmt.Sprint(protocolPrefix, upgrade.Last), protocolPrefix + "1"}
+// The last two let a node of 0.5, or of any release before, be told why it is refused.
+var protocols = []string{fmt.Sprint(protocolPrefix, upgrade.This), fmt.Sprint(protocolPrefix, upgrade.Last), protocolPrefix + "5", protocolPrefix + "1"}
 
 // ReleaseOf returns the release of a connection's other end, or this one if that is later.
 func ReleaseOf(peer tls.ConnectionState) uint32 {
