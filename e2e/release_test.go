@@ -52,7 +52,7 @@ func upRelease(t *testing.T, release string, flags ...string) (c, old *cluster) 
 func fillWorkspace(c *cluster) {
 	c.ok("tenant", "set", "red", "--weight", "3")
 	c.setPolicy("[[merge]]\npath = \"NEWS\"\nrule = \"append\"\n\n[[merge]]\npath = \"*.txt\"\nrule = \"lines\"\n")
-	c.put("imported/a.txt", "1\n2\n3\n4\n5\n6\n7\n8\n", "imported/gone", "x", "imported/large", strings.Repeat("large\n", 1<<19))
+	c.ok("import", writeFiles(c.t, "imported/a.txt", "1\n2\n3\n4\n5\n6\n7\n8\n", "imported/gone", "x", "imported/large", strings.Repeat("large\n", 1<<19)))
 	c.sh(`echo a > NEWS; mkdir d; printf '\377' > "d/$(printf 'odd\377')"; ln -s NEWS link; chmod 700 NEWS; seq 20000
 		branchyard context put k v; branchyard counter add n 5
 		for box in red open; do branchyard message send $box one; branchyard message send $box two; done`, "--id", "first", "-m", "Start")
