@@ -17,6 +17,9 @@ var (
 		`land 'CHANGE'; r switch -c ID; commit 'echo ID > a'; by import r; r switch request; r merge ID; commit 'CHANGE'`,
 		`r switch -c ID; commit 'CHANGE; : one'; by import r; r switch request; commit 'CHANGE; : two'`,
 		`r switch -c ID; commit 'CHANGE; sed -i 1s/$/x/ list'; by import r; r switch request; commit 'CHANGE; echo ID >> list'`,
+		`r switch -c ID; commit 'CHANGE; echo ID > a'; by import r; r switch request; commit 'CHANGE; echo ID > a; echo ID > b'`,
+		`r switch -c ID; commit 'CHANGE'; by import r; r switch request; commit 'CHANGE; : like '$(r rev-parse ID)`,
+		`by run --dry-run --id ID -- sh -c 'CHANGE'; by export --git r --run ID; by apply ID; commit 'CHANGE'`,
 	}
 	changesCopied = []string{
 		`commit 'CHANGE; echo ID > a'; by import r; r commit --amend -m Amended`,
@@ -25,7 +28,7 @@ var (
 		`commit 'CHANGE'; by import r; r commit --amend -m Amended`,
 		`r switch -c ID; commit 'CHANGE'; by import r; r switch request; commit 'echo ID > b'; r cherry-pick ID`,
 		`r switch -c ID; commit 'CHANGE'; by import r; r switch request; r merge --squash ID; r commit --no-edit`,
-		`by run --dry-run --id ID -- sh -c 'CHANGE'; by export --git r --run ID; by apply ID; r merge --squash run/ID; r commit -m Reviewed`,
+		`by run --dry-run --id ID -- sh -c 'CHANGE'; by export --git r --run ID; by apply ID; r merge --squash run/ID; r commit --no-edit`,
 		`by run --dry-run --id ID -- sh -c 'CHANGE'; by export --git r --run ID; by apply ID; r merge run/ID; r branch -D run/ID`,
 		`land 'CHANGE'; by export --git r; commit 'echo ID > b'; r cherry-pick branchyard`,
 		`land 'CHANGE'; land 'echo ID > a'; by export --git r; commit 'echo ID > b'; r merge --squash branchyard; r commit --no-edit`,
@@ -61,9 +64,10 @@ func TestRandomImportsTellAnEqualChangeFromItsCopy(t *testing.T) {
 func TestImportsTellAnEqualChangeFromItsCopyAfterARestore(t *testing.T) {
 	runGitCase(t, `rule NEWS append LOG append NOTES append; commit 'echo first | tee NEWS LOG NOTES'; by import r; by export --git r
 		r switch -c amended main; commit 'echo imported >> NOTES'; by import r; r commit --amend -m Amended
+		r switch -c equal main; commit 'echo imported >> NOTES; echo 1 > b'
 		land 'echo same >> NEWS'; r switch -c apart main; commit 'echo same >> NEWS'
 		land 'echo before >> LOG'; by backup older; land 'echo 1 > a'; by export --git r --squash
 		by down; export BRANCHYARD_DIR=$SECOND; by up --sequencers 1 --stores 1 --gateways 1 --workers 1; by restore older
-		fails NEWS by import r --rev apart; by import r --rev amended; by import r --rev branchyard
+		fails NEWS by import r --rev apart; fails NOTES by import r --rev equal; by import r --rev amended; by import r --rev branchyard
 		is 'first same first before first imported 1' eval 'by cat NEWS; by cat LOG; by cat NOTES; by cat a'`)
 }

@@ -222,3 +222,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [unheard-replies](unheard-replies.md) | When does a reply to an agent count as heard? |
 | [dependable-ci](dependable-ci.md) | Why did CI fail by chance, and what ended that? |
 | [no-prediction-loses-work](no-prediction-loses-work.md) | What happens when git writes a file that nothing foretold? |
+| [a-proven-base](a-proven-base.md) | What does a git import take for its base, and when does it refuse? |

@@ -29,7 +29,7 @@ version that changed a file, or one for all with --squash. The repository is cre
 With --git and --prefix, that directory is the repository's top, and nothing of the rest shows.
 
 With --git and --run, make the branch run/ID for review: the changes that a run kept, as one git commit on
-top of the version that it saw.
+top of the version that it saw. It refuses a run whose changes were made to several versions, as after a refresh.
 
 An export to git follows these rules:
   - It refuses a branch that anyone has amended or added to, or that a token with other read prefixes wrote.

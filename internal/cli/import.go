@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -15,6 +16,7 @@ import (
 func newImport() *cobra.Command {
 	var options gitbridge.ImportOptions
 	var asFolder bool
+	var dropped string
 	command := &cobra.Command{
 		Use:   "import DIR",
 		Short: "Commit a folder's files to the workspace",
@@ -37,14 +39,18 @@ A repository's import differs from git merge in these ways:
   - If both sides changed a project's manifests and lockfile, and any of those has a check, they conflict.
   - Adding the same line on both sides under the rules append and changelog is a conflict, and so is an equal change to
     a count. A copy of one change is none, if it leaves the files equal: the revision has an export or a review of that
-    run, or is an amended, rebased or squashed copy of an imported one. Git's record of the commit must show that, or
-    another edit that the two share.
+    run, or is an amended, rebased or squashed copy of an imported one. The revision's own commits must show that, by their
+    trailers, by git's record, or by one that has just the same patch, with more in it than counts and logs.
+  - A copy of an export, as a rebase makes, does not bring back what later commits took back. If it has been amended so
+    that it might, the import is refused.
   - Edits do not follow a renamed file, nor new files a renamed directory.
   - With no commit in common, only new and equal files merge. If the merge base is in doubt, as in a shallow clone, the
     import is refused. Fetch more, or give --base.
 After a revert of an import, or a rollback with --base NEWER --rev OLDER, importing that revision or a later one brings
-its changes back. Unless you chose the id, an import that only loses a race merges again, and first reserves the paths
-that it lost, or after three losses the whole directory. One that needs a check has six tries, which reserve nothing.
+its changes back. So it is with the commits under a --base whose changes the workspace lacks.
+Unless you chose the id, an import that only loses a race merges again, and first reserves the paths that it lost, or
+after three losses the whole directory. One that needs a check has six tries, which reserve nothing.
+The import has the messages of the revision's newest 64 commits, unless you give one, and the newest one's author.
 
 Only the operator's import brings the repository's history, newest first, and only the operator may remove it. Each
 import adds to it, a tag stays until it is removed, revert leaves it, and backup covers it. None comes from a partial
@@ -60,6 +66,7 @@ workspace is restored from a backup that is older than the record. After retain 
 		RunE: Connected(func(c Call) error {
 			meter := NewProgress()
 			options.Prefix = workspacePath(options.Prefix)
+			options.Base, options.Drop = cmp.Or(dropped, options.Base), dropped != ""
 			options.Progress = func(done, total int) { meter.Show("importing: %d of %d files", done, total) }
 			var result *client.ImportReport
 			var err error
@@ -71,7 +78,7 @@ workspace is restored from a backup that is older than the record. After retain 
 			case fromGit:
 				result, err = gitbridge.Import(c.Context(), c.Cluster, c.Operands[0], options)
 			case options.Revision != "" || options.Base != "" || options.MergeLines || options.AcceptLostRuns:
-				return UsageError("--rev, --base, --merge-lines and --accept-lost-runs need the top of a git repository")
+				return UsageError("--rev, --base, --drop, --merge-lines and --accept-lost-runs need the top of a git repository")
 			default:
 				result, err = importFolder(c, options, asFolder)
 			}
@@ -91,10 +98,12 @@ workspace is restored from a backup that is older than the record. After retain 
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit message")
 	flags.StringVar(&options.Revision, "rev", "", "the git revision to import (default HEAD)")
 	flags.StringVar(&options.Base, "base", "", "merge from this git revision, in place of the merge base")
+	flags.StringVar(&dropped, "drop", "", "undo people's commits up to this one that a forced push has dropped, and keep those of runs")
 	flags.BoolVar(&options.MergeLines, "merge-lines", false, "merge files that have no rule line by line, as git would")
 	flags.BoolVar(&options.NoHistory, "no-history", false, "bring none of the repository's commits, and remove those that earlier imports brought")
-	flags.BoolVar(&options.AcceptLostRuns, "accept-lost-runs", false, "take the commits of runs that were lost in a restore from an archive")
+	flags.BoolVar(&options.AcceptLostRuns, "accept-lost-runs", false, "take the commits and reviews of runs that a restore or retain has forgotten")
 	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked, untracked or ignored")
+	command.MarkFlagsMutuallyExclusive("base", "drop")
 	return command
 }
 
@@ -131,6 +140,7 @@ func reportImport(c Call, result *client.ImportReport) error {
 	}
 	object := Fields(result.ImportResult)
 	object["version"], object["skipped"] = result.Receipt.Version, append([]client.Skipped{}, result.Skipped...)
+	object["repeated"] = result.Repeated
 	return Report(c.Command, object, func(out io.Writer) {
 		for _, skipped := range result.Skipped {
 			fmt.Fprintf(out, "skipped %s: %s\n", Inert(skipped.Path), skipped.Reason)

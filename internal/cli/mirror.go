@@ -33,7 +33,8 @@ Versions that retain has dropped are pushed as one commit.
 While it is blocked, it gives one of these reasons:
   - conflict, check_failed: the workspace's side is on the branch branchyard-BRANCH-ID. Merge that without squashing,
     mend the result, and push.
-  - refused: the commit passes a limit, such as a checked import's. The operator's import of a clone needs no check.
+  - refused: the commit passes a limit, such as a checked import's, or may land something twice. The detail says what to
+    do. The operator's import of a clone needs no check, unless it has a run's review.
   - rewritten: a forced push or a deletion dropped a person's commit. Push it back, or run the printed import to drop it
     from the workspace too.
   - lost_runs: after a restore from an archive, the branch has commits of runs that the cluster has lost. Follow the

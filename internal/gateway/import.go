@@ -121,24 +121,24 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 
 	defer g.pin(who, *cmp.Or(header.Base, &who.position.Head), 0)() // the run holds only its fork, which may be later
 	source := &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir, restore: header.Restore, given: map[keys.Key]bool{}}
-	early, err := g.readAhead(ctx, who, header, source)
+	reviews, err := g.reviewedIn(ctx, who, header, rules)
+	if err != nil {
+		return nil, err
+	}
+	early, err := g.readAhead(ctx, who, header, source, reviews)
 	defer early.discard()
 	if err != nil {
 		return nil, err
 	}
-	markers, err := g.reviewedIn(ctx, who, header.Message)
-	if err != nil {
-		return nil, err
-	}
-	values = append(values, markers.claims(id)...)
 	if early.needsCheck {
 		if reserved != nil { // its holds would park the worker's run, which needs an id of its own
 			if reserved.abandon(); id == reserved.attempt.Run {
 				id, _ = runID("")
 			}
 		}
-		return g.importOnWorker(ctx, who, id, header, values, early)
+		return g.importOnWorker(ctx, who, id, header, append(values, reviews.mutations(id)...), early, reviews)
 	}
+	values = append(values, reviews.mutations(id)...)
 
 	result, repeated := &api.ImportResult{Unchanged: early.unchanged}, true
 	work := func(ctx context.Context, run *ownRun) error {
@@ -153,7 +153,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		if early.base != nil && *early.base < run.fork {
 			i.seen = new(g.stores.At(tenant.Name, *early.base))
 		}
-		if err := i.holdUnclaimed(ctx, markers); err != nil {
+		if err := i.holdUnclaimed(ctx, reviews); err != nil {
 			return err
 		}
 		if len(header.Conflicts) > 0 {
@@ -185,7 +185,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		request := ownRequest{tenant.Name, id, "import", header.Message, header.Restore || rules.Operator, resendOf(header, rules)}
 		result.Receipt, err = g.execute(ctx, who, request, func(run *ownRun) error { return run.attend(ctx, work) })
 	} else {
-		reserved.message = header.Message
+		reserved.describe(header.Message)
 		result.Receipt, err = reserved.finish(reserved.attend(ctx, work))
 	}
 	switch {

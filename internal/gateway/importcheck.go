@@ -64,11 +64,11 @@ func uncheckable(why string) error {
 }
 
 // readAhead reads as much of an import as could go to a worker, if it may need a check. The caller discards the result.
-func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.ImportHeader, source *upload) (*readAhead, error) {
+func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.ImportHeader, source *upload, reviews *reviewed) (*readAhead, error) {
 	early := &readAhead{rules: source.rules, base: header.Base, fileReads: header.FileReads}
 	rules, err := policy.Parse(who.roster.config.Policy)
-	required := hasRequiredCheck(source.rules)
-	if err != nil || !required && !rules.HasChecks() || len(header.Conflicts) > 0 {
+	required := hasRequiredCheck(source.rules) || reviews.applies != ""
+	if err != nil || !required && !rules.HasChecks() || len(header.Conflicts) > 0 || reviews.refusal != nil {
 		return early, err
 	}
 	base, err := g.viewAt(ctx, header.Base)
@@ -91,6 +91,9 @@ func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.Import
 		}
 		source.allAhead = last
 		if len(early.unexpected) > 0 || early.bytes > checkedImportBytes || len(early.mutations) > limits.CommitPaths {
+			if reviews.applies != "" {
+				return early, uncheckable("the revision has the review of run " + reviews.applies)
+			}
 			return early, nil
 		}
 	}
@@ -138,7 +141,7 @@ func (r *readAhead) compare(ctx context.Context, base storeclient.Snapshot, file
 }
 
 // encode returns the import as a pb.Kept.
-func (r *readAhead) encode(header *api.ImportHeader, values []*pb.Mutation) (_ []byte, err error) {
+func (r *readAhead) encode(header *api.ImportHeader, values []*pb.Mutation, reviews *reviewed) (_ []byte, err error) {
 	for n, file := range slices.Concat(r.parts...) {
 		if file.spool != nil {
 			file.data = make([]byte, file.size)
@@ -150,7 +153,7 @@ func (r *readAhead) encode(header *api.ImportHeader, values []*pb.Mutation) (_ [
 			r.mutations[n].Body.Inline = file.data
 		}
 	}
-	kept := &pb.Kept{Fork: *r.base, Mutations: slices.Concat(r.mutations, values)}
+	kept := &pb.Kept{Fork: *r.base, Mutations: slices.Concat(r.mutations, values), OwnMailboxes: reviews.ownMailboxes, Author: authorIn(header.Message)}
 	if kept.FileReads, err = readablePaths(r.fileReads, r.rules); err != nil {
 		return nil, err
 	}
@@ -166,23 +169,27 @@ func (r *readAhead) encode(header *api.ImportHeader, values []*pb.Mutation) (_ [
 
 // importOnWorker executes an import that needs a check, and has been read whole.
 func (g *gateway) importOnWorker(
-	ctx context.Context, who *caller, id string, header *api.ImportHeader, values []*pb.Mutation, early *readAhead,
+	ctx context.Context, who *caller, id string, header *api.ImportHeader, values []*pb.Mutation, early *readAhead, reviews *reviewed,
 ) (*api.ImportResult, error) {
 	values, err := keepHistoryWhole(ctx, g.stores.At(early.rules.Tenant.Name, *early.base), values)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := early.encode(header, values)
+	encoded, err := early.encode(header, values, reviews)
 	if err != nil {
 		return nil, err
 	}
 	spec := &api.RunSpec{Id: id, Tenant: early.rules.Tenant.Name, Message: header.Message, Apply: &api.Apply{Run: id}}
+	if early.rules.Operator && reviews.applies != "" { // admitted as its apply is
+		spec.Tenant, spec.Apply.Run = "", reviews.applies
+	}
 	e, err := g.admit(who, &api.RunRequest{Spec: spec})
 	if err != nil {
 		return nil, err
 	}
-	spec.Apply = &api.Apply{Imported: encoded} // which no client may send
-	e.Request.Operator, e.Kind = early.rules.Operator, summary.KindOfSpec(spec).For(header.Tenant)
+	spec.Apply = &api.Apply{Run: reviews.applies, Imported: encoded} // which no client may send
+	e.Request.Operator, e.Request.Reviewed = early.rules.Operator, early.rules.Operator
+	e.Kind = summary.KindOfSpec(spec).For(header.Tenant)
 	ended, err := e.run(ctx)
 	if err != nil {
 		return nil, err

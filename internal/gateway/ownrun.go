@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
@@ -30,9 +31,11 @@ type ownRun struct {
 	fork    uint64
 	// configEpoch is that of the configuration at the fork.
 	configEpoch uint64
-	message     string
-	merged      []string
-	permit      *pb.Permit
+	// secrets are the tenant's, and are masked in the receipt.
+	secrets         secrets.Set
+	message, author string
+	merged          []string
+	permit          *pb.Permit
 	// lease ends when the gateway stops or is given up for lost, and the run with it.
 	lease context.Context
 	over  bool
@@ -54,6 +57,20 @@ func (r ownRequest) kind() summary.Kind {
 		return summary.KindOf(r.summary)
 	}
 	return summary.KindOf(r.summary).For(r.tenant)
+}
+
+func (r *ownRun) describe(message string) {
+	r.message = r.secrets.Mask(message)
+	r.author = authorIn(r.message)
+}
+
+// authorIn returns the author that an import's message names, if git would take it.
+func authorIn(message string) string {
+	_, rest, _ := strings.Cut(message[max(0, strings.LastIndex(message, "\n\n")):], "\n"+access.GitAuthorTrailer)
+	if author, _, _ := strings.Cut(rest, "\n"); limits.CheckAuthor(author) == nil {
+		return author
+	}
+	return ""
 }
 
 // ended is the error of a call that found its run over.
@@ -127,6 +144,10 @@ func (r *ownRun) finish(err error) (*api.Receipt, error) {
 	} else {
 		explain(verdict, err)
 	}
+	verdict.Detail = r.secrets.Mask(verdict.Detail)
+	for _, conflict := range verdict.Conflicts {
+		conflict.Path = r.secrets.Mask(conflict.Path)
+	}
 	_, finishing := r.call(&pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: verdict}}})
 	over, ok := errors.AsType[ended](finishing)
 	switch {
@@ -182,10 +203,12 @@ func (g *gateway) accept(who *caller, request ownRequest) (*ownRun, *api.Receipt
 	switch verdict.Status {
 	case pb.Response_OK:
 		attempt := &pb.Attempt{Run: id, Serial: verdict.Start.Serial, Number: verdict.Start.Attempt, Incarnation: incarnation}
-		return &ownRun{
+		run := &ownRun{
 			gateway: g, tenant: tenant, attempt: attempt, fork: verdict.Head, configEpoch: verdict.ConfigEpoch, lease: lease,
-			message: secrets.Of(who.roster.tenants[tenant]).Mask(request.message), takenOver: verdict.Start.LostWorker != "",
-		}, nil, nil
+			secrets: secrets.Of(who.roster.tenants[tenant]), takenOver: verdict.Start.LostWorker != "",
+		}
+		run.describe(request.message)
+		return run, nil, nil
 	case pb.Response_REFUSED:
 		return nil, nil, refusalOf(verdict.Refusal)
 	case pb.Response_INVALID:
@@ -240,7 +263,10 @@ func (r *ownRun) callWithin(ctx context.Context, request *pb.Request) (*pb.Respo
 // submit returns the error ended if the run is over, and otherwise why it is not.
 func (r *ownRun) submit(commit *pb.Commit, proofs []*pb.StageProof) (*pb.Response, error) {
 	commit.Fork = r.fork
+	for n, path := range r.merged {
+		r.merged[n] = r.secrets.Mask(path)
+	}
 	return r.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{
-		Commit: commit, Receipt: &api.Receipt{Message: r.message, Merged: r.merged}, Proofs: proofs, Permit: r.permit,
+		Commit: commit, Receipt: &api.Receipt{Message: r.message, Author: r.author, Merged: r.merged}, Proofs: proofs, Permit: r.permit,
 	}}})
 }

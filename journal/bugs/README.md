@@ -1017,3 +1017,25 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`claude.sh` resumed a blank conversation](claude-resumes-a-blank-conversation.md) | coding agents | fixed |
 | [A restore's notes gave away hidden files](restored-notes-give-away-hidden-files.md) | tenants | fixed |
 | [Every gate of an upgrade was open beside release 0.6](two-builds-share-a-release-number.md) | upgrade | fixed |
+| [Merging the host's branch brought back a deleted file](merge-of-the-forges-main-revives-a-file.md) | git | fixed |
+| [A rebased review replayed old versions](rebased-review-replays-old-versions.md) | git | fixed |
+| [A shallow merge took too old a base](shallow-merge-takes-too-old-a-base.md) | git | fixed |
+| [An updated review landed an applied run again](updated-review-lands-an-applied-run-again.md) | git | fixed |
+| [After a restore, an import swallowed an equal change](restore-lets-an-import-swallow-an-equal-change.md) | git | fixed |
+| [An imported review lost the run's other effects](imported-review-loses-the-other-effects.md) | git | fixed |
+| [The review of a work tree's edit undid a rival](review-of-a-work-tree-undoes-a-rival.md) | git | fixed |
+| [A check's files showed as an imported commit's](checked-import-forges-an-imported-commit.md) | git | fixed |
+| [A pull request lost a commit between two importers](pull-request-loses-a-commit-between-two-importers.md) | git | fixed |
+| [A review's branch made any equal change a copy](review-branch-makes-any-equal-change-a-copy.md) | git | fixed |
+| [A used id said that a new revision was imported](used-id-says-a-new-revision-was-imported.md) | git | fixed |
+| [A review landed again under `retain`](review-lands-again-under-retain.md) | git | fixed |
+| [An export hid the agent's trailers](export-hides-the-agents-trailers.md) | git | fixed |
+| [A check's file in an import skipped LFS](checks-file-in-an-import-skips-lfs.md) | git | fixed |
+| [An import's check saw no sign-off](check-of-an-import-sees-no-sign-off.md) | git | fixed |
+| [A checked import passed `--dry-runs-only`](checked-import-passes-dry-runs-only.md) | git | fixed |
+| [A retried import showed a secret](retried-import-shows-a-secret.md) | git | fixed |
+| [A pick counted its ancestors as imported](pick-counts-its-ancestors-as-imported.md) | git | fixed |
+| [The mirror's advice undid runs](mirrors-advice-undoes-runs.md) | git | fixed |
+| [A copy of a run's commit landed again through the mirror](mirrors-advice-repeats-a-run.md) | git | fixed |
+| [The mirror pushed a dropped secret back](mirror-pushes-a-dropped-secret-back.md) | git | fixed |
+| [A restore inside a squash undid a run](restore-inside-a-squash-undoes-a-run.md) | git | fixed |

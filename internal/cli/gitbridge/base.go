@@ -1,11 +1,13 @@
 package gitbridge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
+
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 // An ancestry is what a workspace has of a repository's history.
@@ -14,6 +16,14 @@ type ancestry struct {
 	imported map[string]notes
 	notes    notes
 	whole    map[string]bool
+	parts    []part
+	// shallow has the commits at which the repository ends.
+	shallow []string
+	// held has commits whose changes the revision's newest export holds, though it does not descend from them.
+	held map[string]bool
+	// olderExports are those of them that are exports too. chosen is the revision's tree, once mergeHeld has needed it.
+	olderExports []string
+	chosen       tree
 	// These are as from readLastImported.
 	lastImported   string
 	importedBefore bool
@@ -37,61 +47,30 @@ func (i *importer) findBases() ([]string, error) {
 		return nil, err
 	}
 	bases, err := i.repo.mergeBases(i.revision, heads)
-	if err == nil && len(bases) > 0 {
-		err = i.checkUnlisted(bases)
+	if err != nil || len(bases)+len(i.files) == 0 && !i.hasImported() {
+		return nil, err
 	}
-	if err != nil || len(bases) > 0 || len(i.files) == 0 {
-		return bases, err
-	}
-	shallow, err := i.repo.run("rev-parse", "--is-shallow-repository")
-	if err == nil && shallow == "true" {
-		err = fmt.Errorf("the repository in %s is shallow, and has no commit in common with the workspace: run git fetch --unshallow, or name one with --base", i.repo.dir)
-	}
-	return nil, err
+	return bases, cmp.Or(i.checkUncut(bases), i.checkUnlisted(bases))
 }
 
-// checkUnlisted refuses bases that may be too old: an import has since brought more commits than its note lists,
-// and this clone has none of those that it does list, so any of its own may be among the rest.
-func (i *importer) checkUnlisted(bases []string) error {
-	for _, revision := range slices.Sorted(maps.Keys(i.whole)) {
-		n := i.notes[revision]
-		if n.listsAll() {
-			continue
-		}
-		listed, err := i.repo.present(n.Commits...)
-		doubtful := len(listed) == 0
-		for _, base := range bases {
-			if doubtful && err == nil {
-				doubtful, err = i.leadsTo(base, n.Bases)
-			}
-		}
-		if err != nil {
-			return err
-		} else if doubtful {
-			return fmt.Errorf("the repository in %s lacks revision %.12s, which the workspace has: run git fetch, or name this revision's base with --base", i.repo.dir, revision)
-		}
-	}
-	return nil
-}
+func (a *ancestry) hasImported() bool { return len(a.notes)+len(a.parts) > 0 || a.importedBefore }
 
 func (i *importer) findHeads() (heads []string, err error) {
 	revisions := maps.Clone(i.whole)
-	newest, err := newVerifier(i.workspace, i.objects).newestExport(i.revision)
+	exports, err := newVerifier(i.workspace, i.objects).exportsUnder(i.revision)
 	if err != nil {
 		return nil, err
 	}
-	if newest != nil {
-		if heads, i.export = append(heads, newest.id), newest.id; !newest.inherited {
-			i.exportVersion = newest.version
+	i.held, i.olderExports, i.chosen = map[string]bool{}, nil, nil
+	for n, e := range exports {
+		if heads = append(heads, e.id); n > 0 {
+			i.held[e.id], i.olderExports = true, append(i.olderExports, e.id)
+		} else if i.export = e.id; !e.inherited {
+			i.exportVersion = e.version
 		}
 	}
-	// An export holds what was imported before it, even if it was written where those revisions could not become its parents.
-	if newest != nil && !newest.inherited && !newest.collected {
-		before, err := i.readAncestry(newest.version)
-		if err != nil {
-			return nil, err
-		}
-		maps.DeleteFunc(revisions, func(revision string, _ bool) bool { return before.whole[revision] })
+	if err := i.markHeld(revisions, heads); err != nil {
+		return nil, err
 	}
 	if i.options.mirrored {
 		taken, err := i.mirroredHeads()
@@ -107,12 +86,12 @@ func (i *importer) findHeads() (heads []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, revision := range found {
-		delete(revisions, revision)
+	for n := 0; n < len(found) && len(i.shallow) == 0; n++ { // a shallow clone may have a commit, and not its way to a later one
+		delete(revisions, found[n])
 	}
 	var ids []string
 	for revision := range revisions {
-		ids = append(ids, i.notes[revision].Commits...)
+		ids = append(append(ids, i.notes[revision].Commits...), i.notes[revision].Bases...)
 	}
 	standIns, err := i.repo.present(ids...)
 	return i.notes.withoutMirroredBases(slices.Concat(heads, found, standIns, aside)), err
@@ -152,12 +131,14 @@ func (i *importer) setAsideOtherExports(revisions map[string]bool) (shared []str
 }
 
 func (i *importer) readAncestry(at uint64) (a ancestry, err error) {
-	var notesErr error
+	var notesErr, partsErr, shallowErr error
+	a.parts, partsErr = i.readParts(at)
+	a.shallow, shallowErr = i.repo.shallowCommits()
 	a.imported, notesErr = readNotes(i.ctx, i.Client, at, "", i.privateSpace())
 	a.notes = a.imported[i.options.Prefix]
 	a.lastImported, a.importedBefore, err = readLastImported(i.repo, i.Client, at, i.rules.Tenant.Name, i.options.Prefix)
 	a.whole = a.notes.whole(a.lastImported)
-	return a, errors.Join(notesErr, err)
+	return a, errors.Join(notesErr, partsErr, shallowErr, err)
 }
 
 // baseTree returns what the revision and the workspace have in common.
@@ -167,7 +148,7 @@ func (i *importer) baseTree(bases []string) (tree, error) {
 		return base, err
 	}
 	partial := slices.DeleteFunc(slices.Sorted(maps.Keys(i.notes)), func(revision string) bool { return i.whole[revision] && !i.aside[revision] })
-	if len(partial) == 0 {
+	if len(partial)+len(i.parts) == 0 {
 		return base, nil
 	}
 	// An import that built on one since reverted has still left its own changes.
@@ -204,10 +185,13 @@ func (i *importer) baseTree(bases []string) (tree, error) {
 		case atOnce(commit):
 			from, err = i.repo.present(from...)
 		case singly[commit]:
-			var parents string
-			parents, err = i.repo.run("rev-parse", commit+"^@")
-			from = strings.Fields(parents)
+			from, err = i.repo.parents(commit)
 		default:
+			if _, noted := singly[commit]; !noted {
+				if err := i.addParts(base, commit); err != nil {
+					return nil, err
+				}
+			}
 			continue
 		}
 		if err == nil {
@@ -220,15 +204,13 @@ func (i *importer) baseTree(bases []string) (tree, error) {
 	return base, nil
 }
 
-func errOnlyTenantKnows(tenant, commit string) error {
-	return fmt.Errorf("only the tenant %q can tell how much of commit %.12s the workspace has: name the revision's base with --base", tenant, commit)
-}
-
 // joinBases merges several merge bases into one tree, as git does. A path on which they conflict is disputed.
 func (i *importer) joinBases(bases []string) (tree, error) {
 	if len(bases) == 0 {
 		return tree{}, nil
 	}
+	isHeld := func(id string) bool { return i.held[id] }
+	bases = slices.Concat(slices.DeleteFunc(slices.Clone(bases), isHeld), slices.DeleteFunc(slices.Clone(bases), func(id string) bool { return !isHeld(id) }))
 	joined, err := i.repo.readTree(bases[0])
 	for n := 1; n < len(bases) && err == nil; n++ {
 		var older []string
@@ -239,15 +221,22 @@ func (i *importer) joinBases(bases []string) (tree, error) {
 	return joined, err
 }
 
-// addChanges merges into a tree what a commit has changed since some bases.
-func (i *importer) addChanges(into tree, bases []string, commit string) error {
+// addChanges merges into a tree what a commit has changed since some bases, or only what lies under some of the workspace's paths.
+func (i *importer) addChanges(into tree, bases []string, commit string, under ...string) error {
 	base, baseErr := i.joinBases(bases)
 	theirs, err := i.repo.readTree(commit)
 	if err := errors.Join(baseErr, err); err != nil {
 		return err
 	}
 	for _, path := range changedPaths(base, theirs) {
-		merged, err := i.merge(path, base[path], into[path], theirs[path])
+		merged := into[path]
+		switch {
+		case len(under) > 0 && !slices.ContainsFunc(under, func(dir string) bool { return access.Within(i.full(path), dir) }):
+		case i.held[commit]:
+			merged, err = i.mergeHeld(commit, path, pathChange{base[path], theirs[path]}, merged)
+		default:
+			merged, err = i.merge(path, base[path], merged, theirs[path])
+		}
 		if err != nil {
 			return err
 		}
@@ -273,6 +262,17 @@ func (i *importer) newNote(bases []string) (n note, err error) {
 		if n.Needs = append(n.Needs, revision); i.notes[revision].private || i.notes[revision].Tenant != "" {
 			n.Tenant = i.rules.Tenant.Name
 		}
+	}
+	if i.options.Base != "" && len(bases) == 1 {
+		if n.Picked, err = i.isPick(bases[0]); err != nil {
+			return n, err
+		} else if n.Picked {
+			n.Needs = bases
+		}
+	}
+	cut, err := i.firstCut([]string{i.revision}, bases)
+	if n.Cut = cut != ""; err != nil {
+		return n, err
 	}
 	n.Commits, err = i.repo.revList(i.revision, bases, fmt.Sprint("--max-count=", notedCommits))
 	if earlier, noted := i.notes[i.revision]; noted {
@@ -311,12 +311,12 @@ func (i *importer) importThatBrought(commit string) (string, error) {
 	return "", nil
 }
 
-// leadsTo reports whether a commit is in the history of any of some others that this clone has.
+// leadsTo reports whether a commit is in the history of any of some others, as far as this clone has them.
 func (i *importer) leadsTo(commit string, others []string) (bool, error) {
-	present, err := i.repo.present(others...)
-	if err != nil {
+	present, err := i.repo.present(append([]string{commit}, others...)...)
+	if err != nil || len(present) == 0 || present[0] != commit {
 		return false, err
 	}
-	shared, err := i.repo.mergeBases(commit, present)
+	shared, err := i.repo.mergeBases(commit, present[1:])
 	return slices.Contains(shared, commit), err
 }

@@ -3,10 +3,9 @@ package gitbridge
 import (
 	"bytes"
 	"errors"
-	"regexp"
+	"maps"
 	"slices"
-	"strconv"
-	"sync"
+	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -17,21 +16,14 @@ import (
 // Equal changes
 //
 // If both sides add the same line or raise a count alike, their files are equal, and taking either loses one change.
-// But git copies commits, so the two may be one change. The bytes cannot tell, and the log can: see
+// But git copies commits, so the two may be one change. The bytes cannot tell, so they conflict unless the revision's own commits show it: see
 // journal/equal-changes-in-an-import.md.
-
-var versionLine = regexp.MustCompile(`(?m)^ *` + versionTrailer + `(\d+)$`)
 
 // An equalChanges judges the files that both sides have changed to the same content.
 type equalChanges struct {
 	*importer
 	bases        []string
 	base, theirs tree
-	origins      func() (*provenance, error)
-}
-
-func (i *importer) newEqualChanges(bases []string, base, theirs tree) *equalChanges {
-	return &equalChanges{i, bases, base, theirs, sync.OnceValues(func() (*provenance, error) { return i.readProvenance(i.head) })}
 }
 
 // areTwo reports whether the workspace's change to a file is equal to the revision's, was made by itself, and so would be lost.
@@ -65,7 +57,7 @@ func (e *equalChanges) changedApart(path string, base, content []byte) (bool, er
 			return false, err
 		}
 		if len(commits) == 0 { // the rest is no longer kept
-			copied, err := e.copiesDropped(path, version)
+			copied, err := e.copiesForgotten(path, content)
 			return !copied, err
 		} else if commits[0].Version <= e.exportVersion { // the rest is in the base
 			return false, nil
@@ -76,7 +68,7 @@ func (e *equalChanges) changedApart(path string, base, content []byte) (bool, er
 			return false, err
 		}
 		if !bytes.Equal(withLF(before), withLF(content)) {
-			if copied, err := e.copies(path, commits[0]); !copied || err != nil {
+			if copied, err := e.copies(path, commits[0], content); !copied || err != nil {
 				return true, err
 			}
 		}
@@ -85,67 +77,69 @@ func (e *equalChanges) changedApart(path string, base, content []byte) (bool, er
 	return false, nil
 }
 
-// copiesDropped is copies for a version that `retain` has dropped. Only an import leaves a note of where it came from.
-func (e *equalChanges) copiesDropped(path string, version uint64) (bool, error) {
-	for imported, n := range e.notes {
-		if n.version == version {
-			return e.stemsFrom(path, imported)
-		}
-	}
-	return false, nil
-}
-
-func (e *equalChanges) originOf(name string, file *api.Entry) (origin, error) {
-	origins, err := e.origins()
-	if err != nil {
-		return fromRun, err
-	}
-	return origins.originOf(name, file.Version, file.Sha256)
-}
-
-// copies reports whether the revision's change to a file may be a copy of a commit's.
-func (e *equalChanges) copies(path string, commit *api.Commit) (bool, error) {
-	if imported := trailer(commit.Message, access.GitTrailer); imported != "" {
-		return e.copiesImport(path, commit.Version, imported)
-	}
-	ids, err := e.repo.revList(e.revision, e.bases, "--full-history", "--", path)
-	if err != nil {
+// copiesForgotten is copies for the commits that `retain` or a restore has forgotten, which left some content.
+// Only an import leaves a note of where it came from, and it must account for all of that content.
+func (e *equalChanges) copiesForgotten(path string, content []byte) (bool, error) {
+	noted, err := e.repo.present(slices.Collect(maps.Keys(e.notes))...)
+	if len(noted) == 0 {
 		return false, err
 	}
-	var reviewed []string
+	sinceBases, err := e.repo.revList(strings.Join(noted, "\n"), e.bases)
+	for _, revision := range sinceBases {
+		if _, isNoted := e.notes[revision]; !isNoted {
+			continue
+		}
+		id, found, err := e.repo.ask("rev-parse", "--quiet", "--verify", revision+":"+path)
+		if found && (id == e.repo.blobID(content) || id == e.repo.blobID(withLF(content))) {
+			if copied, err := e.stemsFrom(path, revision); copied || err != nil {
+				return copied, err
+			}
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, err
+}
+
+// copies reports whether the revision shows its change to a file to be a copy of a commit's, which left some content.
+func (e *equalChanges) copies(path string, commit *api.Commit, content []byte) (bool, error) {
+	origins, originsErr := e.origins()
+	ids, err := e.repo.revList(e.revision, e.bases, "--full-history", "--", path)
+	if err := errors.Join(originsErr, err); err != nil {
+		return false, err
+	}
+	if len(origins) > 0 && commit.Version == restoredVersion {
+		return e.copiesForgotten(path, content)
+	}
 	for _, id := range ids {
 		raw, err := e.objects.read(id)
 		if err != nil {
 			return false, err
 		}
-		for _, line := range versionLine.FindAllSubmatch(raw, -1) { // an export that was picked, rebased or squashed
-			if version, _ := strconv.ParseUint(string(line[1]), 10, 64); version >= commit.Version {
-				return true, nil
+		for _, m := range e.mentionsIn(raw) {
+			var copied bool
+			switch {
+			case m.isReview():
+				copied, err = e.landedRun(commit, m.run)
+			case m.first <= commit.Version && commit.Version <= m.version:
+				_, copied, err = e.had(m)
+			}
+			if copied || err != nil {
+				return copied, err
 			}
 		}
-		for _, line := range runLine.FindAllSubmatch(raw, -1) {
-			reviewed = append(reviewed, string(line[1]))
-		}
 	}
-	if origins, err := e.origins(); err != nil {
-		return false, err
-	} else if origins.restored && commit.Version == restoredVersion {
-		origin, err := e.originOf(within(e.options.Prefix, path), &api.Entry{Version: restoredVersion, Sha256: e.files[path].Sha256})
-		return origin != fromRun || len(reviewed) > 0, err
+	if imported := trailer(commit.Message, access.GitTrailer); imported != "" {
+		return e.copiesImport(path, commit.Version, imported)
 	}
-	return e.isReviewOf(commit, reviewed)
+	return false, nil
 }
 
-// isReviewOf reports whether a commit applied a run that the revision names, or whose review branch the repository has.
-func (e *equalChanges) isReviewOf(commit *api.Commit, reviewed []string) (bool, error) {
+// landedRun reports whether a commit is known to have landed a run's kept changes.
+func (e *equalChanges) landedRun(commit *api.Commit, run string) (bool, error) {
 	state, err := e.GetRun(e.ctx, commit.Run, false)
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) { // it is another tenant's
-		return len(reviewed) > 0, nil
+		return false, nil
 	}
-	applied := state.GetReceipt().GetAppliedFrom()
-	if applied == "" || err != nil {
-		return false, err
-	}
-	branches, err := e.repo.run("for-each-ref", "refs/heads/run/"+applied, "refs/remotes/*/run/"+applied)
-	return branches != "" || slices.Contains(reviewed, applied), err
+	return state.GetReceipt().GetAppliedFrom() == run, err
 }

@@ -20,6 +20,7 @@ import (
 
 // The trailers that tie the two histories together. They say what a commit claims to be, and amending or rebasing keeps them.
 const (
+	runTrailer     = "Branchyard-Run: "     // on a run's commit, in an export or for review
 	clusterTrailer = "Branchyard-Cluster: " // on an exported commit
 	versionTrailer = "Branchyard-Version: " // with it
 	hashTrailer    = "Branchyard-Hash: "    // with it: that version's place in the hash chain
@@ -262,16 +263,18 @@ func (v *verifier) compare(e *export, path string, file *api.Entry, blob []byte,
 	return err
 }
 
-// newestExport returns the newest state of the workspace that a revision descends from, or nil.
-func (v *verifier) newestExport(revision string) (newest *export, err error) {
+// exportsUnder returns the states of the workspace that a revision descends from, newest first, less those that others descend from.
+// There are several if several branches were exported to.
+func (v *verifier) exportsUnder(revision string) (exports []*export, err error) {
 	for found := []string(nil); ; {
 		e, err := v.firstExport(revision, found)
 		if err != nil || e == nil {
-			return newest, err
+			return exports, err
 		}
-		// Several branches may have been exported to.
-		if found = append(found, e.id); newest == nil || !e.inherited && (newest.inherited || e.version > newest.version) {
-			newest = e
+		if found = append(found, e.id); len(exports) == 0 || !e.inherited && (exports[0].inherited || e.version > exports[0].version) {
+			exports = slices.Insert(exports, 0, e)
+		} else {
+			exports = append(exports, e)
 		}
 	}
 }
@@ -290,7 +293,7 @@ func (v *verifier) firstExport(revision string, excluded []string) (*export, err
 			}
 			// Passing over what may be a true export would make an older one the base, and undo what lies between.
 			if errors.Is(err, errOtherFiles) && !e.rewritten {
-				return nil, fmt.Errorf("%w; name the revision's base with --base", err)
+				return nil, inDoubt("%w; name the revision's base with --base", err)
 			}
 			if !errors.Is(err, errForeign) {
 				return e, err

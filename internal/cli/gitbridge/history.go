@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/gitmessage"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -72,9 +73,10 @@ func anonymous(commit *api.Commit) *api.Commit {
 	return &api.Commit{Version: commit.Version, Hash: commit.Hash, UnixNs: commit.UnixNs, Tenant: "branchyard"}
 }
 
+// messageOf spoils any of an export's trailers that the run's own message has.
 func messageOf(commit *api.Commit) string {
-	text := cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
-	return fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", text, commit.Tenant, commit.Run)
+	text := defuse(cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run), runTrailer, clusterTrailer, versionTrailer, hashTrailer, viewTrailer, prefixTrailer, historyTrailer)
+	return gitmessage.WithTrailers(text, fmt.Sprintf("Branchyard-Tenant: %s\n%s%s\n", commit.Tenant, runTrailer, commit.Run))
 }
 
 // apply adds a change to the commit under way.
@@ -129,7 +131,7 @@ func (s *stream) applyNote(key string, value []byte) error {
 	if !isNote || !strings.HasPrefix(key, access.GitImports) {
 		return nil
 	}
-	if s.imported = &n; dir != s.prefix {
+	if s.imported = &n; dir != s.prefix || n.Picked {
 		return nil
 	}
 	if s.forMirror {
@@ -140,11 +142,6 @@ func (s *stream) applyNote(key string, value []byte) error {
 		}
 	}
 	return s.join(revision)
-}
-
-// tookFromGit reports whether what a commit wrote to a path came from git. The note is nil if the commit was no import.
-func (n *note) tookFromGit(path string) bool {
-	return n != nil && !slices.Contains(n.Local, api.QuotePath(path)) && !slices.Contains(n.Local, veiled(path))
 }
 
 // veiled stands for a path in a note, which tenants can read that may not know the path. It is no path itself.
@@ -185,17 +182,11 @@ func (s *stream) putSubmodule(path, commit string) bool {
 	return true
 }
 
-func (s *stream) read(path string, version uint64) (mode uint32, data []byte, err error) {
-	_, err = s.Walk(s.ctx, &api.ExportRequest{Path: api.QuotePath(s.full(path)), At: &version, OneFile: true}, func(_ string, file *api.File) error {
-		mode, data = file.Entry.Mode, file.Data
-		return nil
-	})
-	return mode, data, err
-}
+const squashSubject = "Versions %d to %d"
 
 // writeSquashed writes the versions in (after, last] as one git commit.
 func (s *stream) writeSquashed(after uint64, last *api.Commit) error {
-	return s.writeSnapshot(anonymous(last), fmt.Sprintf("Versions %d to %d\n\n", after+1, last.Version))
+	return s.writeSnapshot(anonymous(last), fmt.Sprintf(squashSubject+"\n\n", after+1, last.Version))
 }
 
 // writeSnapshot writes all of the prefix at a version, in place of the commit under way.
@@ -327,7 +318,7 @@ func (s *stream) putWhole(path string, mode uint32, data []byte, from source) (e
 
 // skipIfRefused leaves out a file of an agent's that would keep the branch from being pushed, and reports whether it did.
 func (s *stream) skipIfRefused(path string, from source, content func() []byte) (bool, error) {
-	if from.imported.tookFromGit(s.full(path)) || !isInspected(path) || s.submodules.inTheWayOf(path) {
+	if !isInspected(path) || s.submodules.inTheWayOf(path) {
 		return false, nil
 	}
 	refused, err := s.repo.refuses(path, content())

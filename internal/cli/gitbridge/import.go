@@ -9,7 +9,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -25,6 +24,8 @@ type ImportOptions struct {
 	Revision string
 	// Base is the revision that the workspace already has. It defaults to the merge base.
 	Base string
+	// Drop says that the revision has replaced Base in a forced push. The exports that went with that are kept.
+	Drop bool
 	// MergeLines merges the files that have no rule line by line, as git would.
 	MergeLines bool
 	// NoHistory brings none of the revision's commits, and removes those that earlier imports brought.
@@ -73,11 +74,6 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 	if err != nil {
 		return nil, err
 	}
-	if options.Message == "" {
-		if options.Message, err = repo.run("rev-list", "--max-count=1", "--no-commit-header", "--format=%s", revision, "--"); err != nil {
-			return nil, err
-		}
-	}
 	var i *importer
 	defer func() { i.close() }()
 	result, err := cluster.ImportPlanned(ctx, options.ImportOptions, func() (*api.ImportHeader, iter.Seq2[client.File, error], error) {
@@ -86,14 +82,19 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 		header, err := i.prepare(cluster)
 		return header, i.changes, err
 	})
-	if err == nil && result.Receipt.GetOutcome() == api.Committed {
-		err = i.sendHistory(ctx, result.Receipt)
-	}
 	if err != nil {
 		return nil, err
 	}
-	result.Unchanged += i.plan.unchanged
 	report := &client.ImportReport{ImportResult: result, Outdated: options.mirrored && len(i.plan.conflicts) > 0}
+	if receipt := result.Receipt; receipt.GetOutcome() == api.Committed {
+		isOfRevision := trailer(receipt.Message, access.GitTrailer) == revision
+		if report.Repeated = options.ID != "" && (receipt.Version <= i.head || !isOfRevision); report.Repeated && !isOfRevision {
+			return report, nil
+		} else if err := i.sendHistory(ctx, receipt); err != nil {
+			return nil, err
+		}
+	}
+	result.Unchanged += i.plan.unchanged
 	for _, path := range slices.Sorted(maps.Keys(tree(i.plan.after).submodules())) {
 		report.Skipped = append(report.Skipped, client.Skipped{Path: api.QuotePath(path), Reason: "a submodule, whose commit is noted; import its files with --prefix"})
 	}
@@ -138,7 +139,18 @@ func (i *importer) prepare(cluster *client.Client) (_ *api.ImportHeader, err err
 	if err := i.prefetchMerge(bases, base, theirs); err != nil {
 		return nil, err
 	}
+	if i.options.Drop {
+		err = i.keepExports(theirs, bases[0])
+	} else if i.options.Base == "" {
+		err = i.addRestored(base, theirs, bases)
+	}
+	if err := cmp.Or(err, i.addReplays(base, bases)); err != nil {
+		return nil, err
+	}
 	if i.plan, err = i.mergeTrees(bases, base, theirs); err != nil {
+		return nil, err
+	}
+	if err := i.checkReplays(bases, i.plan); err != nil {
 		return nil, err
 	}
 	header, err := i.header(bases, i.plan)
@@ -203,18 +215,11 @@ func (i *importer) checkReadable(path string) error {
 // header has the conflicts of a plan, or else the context keys that land with its files.
 func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	dir := i.options.Prefix
-	mergedWith, err := i.mergedWithTrailers(p)
+	message, err := i.message(bases, p)
 	if err != nil {
 		return nil, err
 	}
-	reviewed, err := i.reviewedTrailers(bases, p)
-	if err != nil {
-		return nil, err
-	}
-	header := &api.ImportHeader{
-		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,
-		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + mergedWith + reviewed + access.GitTrailer + i.revision,
-	}
+	header := &api.ImportHeader{Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head, Message: message}
 	for _, path := range p.conflicts {
 		header.Conflicts = append(header.Conflicts, api.QuotePath(within(dir, path)))
 	}
@@ -231,7 +236,7 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	if !i.rules.CanWriteContext(noteKey("", i.revision, dir)) {
 		space = i.privateSpace()
 	}
-	undone, err := i.rolledBack(bases, space != "")
+	undone, undoneKeys, err := i.rolledBack(bases, space)
 	if err != nil {
 		return nil, err
 	}
@@ -242,8 +247,13 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	put := func(key string, value []byte) {
 		header.Context = append(header.Context, &api.ContextEntry{Key: api.QuotePath(key), Value: value})
 	}
-	for _, revision := range undone {
-		put(noteKey(space, revision, dir), nil)
+	for _, key := range undoneKeys {
+		put(key, nil)
+	}
+	if space != "" {
+		for key, value := range i.newParts(n, p) {
+			put(key, value)
+		}
 	}
 	for path, after := range p.after {
 		before := p.before[path]
@@ -264,6 +274,9 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	if i.options.mirrored {
 		last, _ := json.Marshal(lastMirrored{Revision: i.revision, Bases: bases}) // strings always encode
 		put(access.GitMirrored+dir, last)
+	}
+	if n.Sent, err = i.fingerprintsIfChecked(p, message); err != nil {
+		return nil, err
 	}
 	value, err := json.Marshal(n)
 	put(noteKey(space, i.revision, dir), value)

@@ -3,15 +3,18 @@ package gitbridge
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
-// lastMirrored is the newest revision that a mirror has imported into a directory. The notes cannot say which that is:
-// a revert takes one away, a revert of that makes it the newest, and a restore gives them all one version.
+// lastMirrored is the newest revision that a mirror has imported into a directory, or found imported.
+// The notes cannot say which that is: a revert takes one away, a revert of that makes it the newest,
+// and a restore gives them new versions.
 type lastMirrored struct {
 	Revision string   `json:"revision"`
 	Bases    []string `json:"bases,omitempty"`
@@ -39,7 +42,7 @@ func (i *importer) dropped() (last string, err error) {
 	revisions, known := slices.Sorted(maps.Keys(i.notes)), slices.Concat(newest.Bases, []string{newest.Revision})
 	for _, revision := range revisions {
 		later := cmp.Or(cmp.Compare(slices.Index(known, revision), slices.Index(known, last)), cmp.Compare(i.notes[revision].version, i.notes[last].version))
-		if i.notes[revision].Mirrored && (last == "" || later > 0) {
+		if (i.notes[revision].Mirrored || slices.Contains(known, revision)) && (last == "" || later > 0) {
 			last = revision
 		}
 	}
@@ -91,4 +94,24 @@ func (all notes) withoutMirroredBases(commits []string) []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(kept))
+}
+
+// NoteTip records that the branch has had its tip, if that came by a person's import, so that a mirror will notice if it is dropped.
+// The receipt is nil if there was nothing to record.
+func (c *Comparison) NoteTip() (*api.Receipt, error) {
+	i := c.i
+	n, noted := i.notes[i.revision]
+	if !noted || n.Mirrored || n.private {
+		return nil, nil
+	}
+	if last, err := i.readLastMirrored(); last.Revision == i.revision || err != nil {
+		return nil, err
+	}
+	key := api.QuotePath(access.GitMirrored + i.prefix)
+	value, _ := json.Marshal(lastMirrored{Revision: i.revision}) // strings always encode
+	result, err := i.Import(i.ctx, &api.ImportHeader{            // as the token's own, so that the operator's needs no check
+		Message: fmt.Sprintf("Note that the mirrored branch has commit %.12s", i.revision),
+		Base:    &i.head, Context: []*api.ContextEntry{{Key: key, Value: value}}, ContextReads: []string{key},
+	}, func(func(client.File, error) bool) {})
+	return result.GetReceipt(), err
 }

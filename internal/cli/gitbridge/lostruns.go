@@ -72,7 +72,7 @@ func (i *importer) checkLostRuns(bases []string) error {
 }
 
 func describeExport(e *export, message string) string {
-	if run := trailer(message, "Branchyard-Run: "); run != "" {
+	if run := trailer(message, runTrailer); run != "" {
 		return fmt.Sprintf("%.12s (run %s)", e.id, run)
 	}
 	return fmt.Sprintf("%.12s (unnamed runs, up to version %d)", e.id, e.version)

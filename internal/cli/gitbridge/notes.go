@@ -26,11 +26,17 @@ type note struct {
 	Repeat int `json:"repeat,omitempty"`
 	// Commits are the newest notedCommits that came with the revision. They stand in for it in a clone that lacks it.
 	Commits []string `json:"commits,omitempty"`
+	// Cut says that the revision came from a shallow clone, which could not list its older commits.
+	Cut bool `json:"cut,omitempty"`
+	// Picked says that the workspace lacked the base, which Needs then names.
+	Picked bool `json:"picked,omitempty"`
 	// Export is the newest export that the revision descends from.
 	Export string `json:"export,omitempty"`
 	// Local are the paths that the import wrote with the workspace's own content, where git stores another.
 	// They are veiled, or in the notes of release 0.4 quoted.
 	Local []string `json:"local,omitempty"`
+	// Sent has the fingerprints of the files that the import sent, if a check may have written others.
+	Sent []byte `json:"sent,omitempty"`
 	// Tenant is set if some of Needs are known only to that tenant.
 	Tenant string `json:"tenant,omitempty"`
 	// Mirrored says that the revision was the tip of a mirror's branch.
@@ -49,7 +55,7 @@ type used struct {
 const notedCommits = 256
 
 // listsAll reports whether Commits has every commit that the import brought.
-func (n note) listsAll() bool { return len(n.Commits) < notedCommits }
+func (n note) listsAll() bool { return len(n.Commits) < notedCommits && !n.Cut }
 
 // notes are those about one directory, by revision.
 type notes map[string]note

@@ -1,6 +1,7 @@
 package gitbridge
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -34,6 +35,37 @@ type fingerprint [8]byte
 func fingerprintOf(path string, contentSum []byte) fingerprint {
 	sum := sha256.Sum256(slices.Concat(contentSum, []byte(path)))
 	return fingerprint(sum[:])
+}
+
+// tookFromGit reports whether what a commit wrote to a path came from git. The note is nil if the commit was no import.
+func (n *note) tookFromGit(path string, contentSum []byte) bool {
+	if n == nil || slices.Contains(n.Local, api.QuotePath(path)) || slices.Contains(n.Local, veiled(path)) {
+		return false
+	}
+	mark := fingerprintOf(path, contentSum)
+	return len(n.Sent) == 0 || bytes.Contains(n.Sent, mark[:])
+}
+
+// fingerprintsIfChecked returns a note's Sent. That is written before any check runs, and what a check writes did not come from git.
+func (i *importer) fingerprintsIfChecked(p *plan, message string) ([]byte, error) {
+	_, required := i.rules.Checks(nil)
+	isChecked := len(required) > 0 || strings.Contains(message, "\n"+reviewedKey)
+	for path := range p.after {
+		isChecked = isChecked || i.match(path).Check != ""
+	}
+	if !isChecked || len(p.after) > fingerprintsPerKey {
+		return nil, nil
+	}
+	list := make([]byte, len(fingerprint{})) // so that there is a list even if no file is in it
+	quiet := *i
+	quiet.options.Progress = nil
+	err := quiet.send(p, func(file client.File) error {
+		sum := sha256.Sum256(file.Data)
+		mark := fingerprintOf(file.Path, sum[:])
+		list = append(list, mark[:]...)
+		return nil
+	})
+	return list, err
 }
 
 // An origin says where a file came from.
@@ -106,7 +138,7 @@ func (p *provenance) originOf(path string, version uint64, sum []byte) (origin, 
 	case len(p.importedDirs(path)) == 0:
 		return fromRun, nil
 	case !p.restored || version != restoredVersion:
-		if p.imports[version].tookFromGit(path) {
+		if p.imports[version].tookFromGit(path, sum) {
 			return fromGit, nil
 		}
 		return p.unnoted.originAt(p.workspace, version)

@@ -177,6 +177,11 @@ func (r repository) present(ids ...string) (found []string, err error) {
 	return found, err
 }
 
+func (r repository) parents(commit string) ([]string, error) {
+	ids, err := r.run("rev-parse", commit+"^@")
+	return strings.Fields(ids), err
+}
+
 func (r repository) isAncestor(older, newer string) (bool, error) {
 	_, yes, err := r.ask("merge-base", "--is-ancestor", older, newer)
 	return yes, err

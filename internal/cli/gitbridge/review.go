@@ -1,8 +1,10 @@
 package gitbridge
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -39,6 +41,9 @@ func ExportRun(ctx context.Context, cluster *client.Client, dir string, options 
 	if err != nil {
 		return nil, err
 	}
+	if err := w.checkOneBase(receipt, changes); err != nil {
+		return nil, err
+	}
 	objects, err := repo.openObjects()
 	if err != nil {
 		return nil, err
@@ -71,20 +76,53 @@ func ExportRun(ctx context.Context, cluster *client.Client, dir string, options 
 	return report, repo.advance(report.Branch, "", written)
 }
 
+// A keptChange has the file that it was made to, or nil if there was none.
+type keptChange struct {
+	*api.FileChange
+	before *api.Entry
+}
+
+// checkOneBase refuses changes that were not all made to the files of the run's fork, as after a refresh or in a work tree.
+// Their files would undo, or take for the run's own, whatever else differs from that version.
+func (w *workspace) checkOneBase(receipt *api.Receipt, changes []keptChange) error {
+	files, err := w.list(receipt.Fork, w.prefix)
+	if err != nil {
+		return err
+	}
+	seen := map[string]bool{}
+	for _, change := range changes {
+		full, _ := api.UnquotePath(change.Path) // the gateway quoted it
+		path, inside := w.relative(full)
+		if !inside {
+			return fmt.Errorf("run %q also changed %s, which is outside the prefix", receipt.Id, change.Path)
+		}
+		if file := files[path]; seen[path] || gitMode(file.GetMode()) != gitMode(change.before.GetMode()) || !bytes.Equal(file.GetSha256(), change.before.GetSha256()) {
+			return fmt.Errorf("run %q changed %s as it was at another version than %d, or in two places, so no one commit has just its changes: "+
+				"review `branchyard diff %[1]s`, and land it with `apply --repair`", receipt.Id, change.Path, receipt.Fork)
+		}
+		seen[path] = true
+	}
+	return nil
+}
+
 // readKept returns a run's receipt and its kept changes to files, with those to attributes first.
-func readKept(ctx context.Context, cluster *client.Client, run string) (*api.Receipt, []*api.FileChange, error) {
+func readKept(ctx context.Context, cluster *client.Client, run string) (*api.Receipt, []keptChange, error) {
 	state, err := cluster.GetRun(ctx, run, false)
 	if err != nil {
 		return nil, nil, err
 	} else if receipt := state.GetReceipt(); receipt.GetOutcome() == api.Committed {
 		return nil, nil, fmt.Errorf("run %q landed as version %d: export without --run", run, receipt.Version)
 	}
-	var attributes, others []*api.FileChange
+	var attributes, others []keptChange
 	err = cluster.Diff(ctx, &api.DiffRequest{Id: run, Whole: true}, func(diff *api.FileDiff) error {
 		if diff.ForkGone {
 			return fmt.Errorf("run %q changed %s as it was before a restore, and that no longer fits: use `apply --repair`", run, diff.Path)
 		}
-		change := &api.FileChange{Path: diff.Path, Version: math.MaxInt64, Kind: api.FileChange_KIND_DELETED}
+		change := keptChange{FileChange: &api.FileChange{Path: diff.Path, Version: math.MaxInt64, Kind: api.FileChange_KIND_DELETED}}
+		if before := diff.Before; before != nil {
+			sum := sha256.Sum256(before.Data)
+			change.before = &api.Entry{Mode: before.Entry.Mode, Sha256: sum[:]}
+		}
 		if after := diff.After; after != nil {
 			change.Kind, change.Mode, change.Data = api.FileChange_KIND_WHOLE, after.Entry.Mode, after.Data
 		}
@@ -121,15 +159,13 @@ func (v *verifier) exportUpTo(version uint64) (*export, error) {
 
 // writeReview writes the history from base to the run's fork, and then the run's commit. That has no version,
 // so an import takes it for a pull request.
-func (s *stream) writeReview(base *export, receipt *api.Receipt, changes []*api.FileChange, squash bool) error {
+func (s *stream) writeReview(base *export, receipt *api.Receipt, changes []keptChange, squash bool) error {
 	if err := s.writeUpTo(base, receipt.Fork, squash); err != nil {
 		return err
 	}
 	for _, change := range changes {
-		if err := s.apply(change); err != nil {
+		if err := s.apply(change.FileChange); err != nil {
 			return err
-		} else if s.wider {
-			return fmt.Errorf("run %q also changed %s, which is outside the prefix", receipt.Id, change.Path)
 		}
 	}
 	if err := s.reconvert(receipt.Fork); err != nil {
@@ -139,8 +175,7 @@ func (s *stream) writeReview(base *export, receipt *api.Receipt, changes []*api.
 		Run: receipt.Id, Tenant: receipt.Tenant, Author: receipt.Author,
 		Message: receipt.Message, UnixNs: receipt.EndedUnixNs,
 	}
-	message := defuse(messageOf(commit), clusterTrailer, versionTrailer, hashTrailer, viewTrailer, prefixTrailer) + s.prefixLine()
-	return s.endCommit(commit, message, false)
+	return s.endCommit(commit, messageOf(commit)+s.prefixLine(), false)
 }
 
 func (s *stream) writeUpTo(base *export, version uint64, squash bool) error {

@@ -3,45 +3,45 @@ package gitbridge
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
-var (
-	runLine       = regexp.MustCompile(`(?m)^ *Branchyard-Run: (.+)$`) // "git merge --squash" indents it
-	committerTime = regexp.MustCompile(`(?m)^committer .*> (\d+) `)
-)
+// reviewedKey begins access.ReviewedTrailer.
+const reviewedKey = "Reviewed-Run: "
 
-// reviewedTrailers names the runs whose review commits a plan lands, so that their changes land only once.
+var committerTime = regexp.MustCompile(`(?m)^committer .*> (\d+) `)
+
+// reviewedTrailers names the runs whose review commits a plan lands, so that their changes land once and whole.
+//
+// A run that had landed in the revision's export is no obstacle if git has merged its two copies into one. But git takes
+// whatever the workspace has since taken back for the review's own change. If the plan has any of that, no export is named.
 func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
-	ids, err := i.repo.revList(i.revision, bases, "--no-merges", "--fixed-strings", "--grep=Branchyard-Run: ")
-	if err != nil {
-		return "", err
-	}
 	var trailers strings.Builder
-	for _, id := range ids {
-		raw, err := i.objects.read(id)
-		if err != nil {
-			return "", err
+	err := i.eachMention(bases, runTrailer, func(c *mentioner, m mention) error {
+		committed := committerTime.FindSubmatch(c.raw)
+		if !m.isReview() || !c.isCopy || committed == nil {
+			return nil
 		}
-		committed := committerTime.FindSubmatch(raw)
-		if claim := parseClaim(id, raw); committed == nil || claim.prefix != i.prefix || claim.version != 0 && !claim.rewritten {
-			continue
+		changes, err := c.changesIn(p)
+		if len(changes) == 0 {
+			return err
 		}
-		paths, err := i.repo.run("diff-tree", "-r", "-z", "--root", "--no-commit-id", "--no-renames", "--name-only", id, "--")
-		if err != nil {
-			return "", err
-		}
-		if !slices.ContainsFunc(strings.Split(paths, "\x00"), func(path string) bool { _, changes := p.after[path]; return changes }) {
-			continue
+		exported := i.exportVersion
+		for path, change := range changes {
+			if exported == 0 {
+				break
+			} else if brings, err := i.objects.brings(p.changeOf(path), change); err != nil {
+				return err
+			} else if brings {
+				exported = 0
+			}
 		}
 		when, _ := strconv.ParseInt(string(committed[1]), 10, 64) // too large a number gives the largest
-		for _, line := range runLine.FindAllSubmatch(raw, -1) {
-			fmt.Fprintf(&trailers, access.ReviewedTrailer, line[1], when, i.exportVersion)
-		}
-	}
-	return trailers.String(), nil
+		fmt.Fprintf(&trailers, access.ReviewedTrailer, m.run, when, exported)
+		return nil
+	})
+	return trailers.String(), err
 }

@@ -1,22 +1,34 @@
 package gitbridge
 
-import "slices"
+import (
+	"errors"
+	"maps"
+	"slices"
+)
 
 // An import of an older revision from a newer base is a rollback. As with a revert, the notes of what it undoes go too.
 
-// rolledBack returns the imported revisions that a rollback undoes, of those with private notes or else with shared ones.
-func (i *importer) rolledBack(bases []string, private bool) ([]string, error) {
+// rolledBack returns the imported revisions that a rollback undoes, of those with notes in a space.
+// It also returns the keys of those notes, and of the parts that go with them.
+func (i *importer) rolledBack(bases []string, space string) (undone, keys []string, err error) {
 	if i.options.Base == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if back, err := i.repo.isAncestor(i.revision, bases[0]); !back {
-		return nil, err
+		return nil, nil, err
 	}
-	undone, err := i.repo.revList(bases[0], []string{i.revision})
-	return slices.DeleteFunc(undone, func(commit string) bool {
-		n, noted := i.notes[commit]
-		return !noted || n.private != private
-	}), err
+	commits, err := i.repo.revList(bases[0], []string{i.revision})
+	for _, commit := range commits {
+		if n, noted := i.notes[commit]; noted && n.private == (space != "") {
+			undone, keys = append(undone, commit), append(keys, noteKey(space, commit, i.prefix))
+		}
+	}
+	for _, p := range i.parts {
+		if slices.Contains(commits, p.revision) && i.rules.CanWriteContext(p.key) {
+			keys = append(keys, p.key)
+		}
+	}
+	return undone, keys, err
 }
 
 // noteWithout is newNote. If some imports are undone, it describes the revision as though it had come in their place.
@@ -41,4 +53,35 @@ func (i *importer) noteWithout(undone, bases []string) (note, error) {
 		return note{}, err
 	}
 	return i.newNote(bases)
+}
+
+// keepExports merges into the revision's tree the exports that the base has and it lacks, so that only people's commits are undone.
+func (i *importer) keepExports(theirs tree, base string) error {
+	ids, err := i.repo.revList(base, []string{i.revision}, "--topo-order", "--reverse", "--basic-regexp", "--grep=^"+hashTrailer)
+	if err != nil {
+		return err
+	}
+	given := maps.Clone(theirs)
+	for _, id := range ids {
+		raw, rawErr := i.objects.read(id)
+		parents, err := i.repo.parents(id)
+		if err = errors.Join(rawErr, err); err == nil && !parseClaim(id, raw).rewritten {
+			err = i.addChanges(theirs, parents, id)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// One that does not fit is a conflict, until both sides have the same file.
+	for path, e := range theirs {
+		if e != disputed {
+			continue
+		}
+		if ours, err := i.ours(path, entry{}, given[path]); err != nil {
+			return err
+		} else if ours == given[path] {
+			theirs.set(path, ours)
+		}
+	}
+	return nil
 }

@@ -33,13 +33,13 @@ func (s *stream) loadProvenance() (err error) {
 }
 
 func (s *stream) originOf(path string, content []byte, from source) (came origin, err error) {
-	if path = s.full(path); from.imported.tookFromGit(path) {
+	sum := sha256.Sum256(content)
+	if path = s.full(path); from.imported.tookFromGit(path, sum[:]) {
 		return fromGit, nil
 	}
 	if err := s.loadProvenance(); err != nil {
 		return fromRun, err
 	}
-	sum := sha256.Sum256(content)
 	if came, err = s.provenance.originOf(path, from.version, sum[:]); came != fromEither {
 		return came, err
 	}

@@ -135,10 +135,8 @@ func (s *stream) previous() string {
 func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) error {
 	if view := s.view(); view != "" {
 		message += viewTrailer + view + "\n"
-	} else { // an agent's message could otherwise supply one
-		message = defuse(message, viewTrailer)
 	}
-	if message = defuse(message, prefixTrailer) + s.prefixLine(); s.history != "" {
+	if message += s.prefixLine(); s.history != "" {
 		message += historyTrailer + s.history + "\n"
 	}
 	message = fmt.Sprintf("%s%s%s\n%s%d\n%s%x\n", message,
@@ -156,7 +154,7 @@ func defuse(message string, trailers ...string) string {
 }
 
 // endCommit ends the commit under way. With fresh set, it has no files but those that were put.
-// The tenant is the committer, and also the author unless the agent named one.
+// The tenant is the committer, and also the author unless the run named one and is no merge.
 func (s *stream) endCommit(commit *api.Commit, message string, fresh bool) error {
 	changes, err := s.buildWideDirs(s.changes, fresh)
 	parents := s.joined
@@ -166,7 +164,7 @@ func (s *stream) endCommit(commit *api.Commit, message string, fresh bool) error
 	message = strings.ReplaceAll(message, "\x00", "")
 	when := time.Unix(0, commit.UnixNs).Unix()
 	fmt.Fprintf(&s.commits, "commit %s\n", s.scratchRef)
-	if limits.CheckAuthor(commit.Author) == nil {
+	if limits.CheckAuthor(commit.Author) == nil && len(parents) == 0 {
 		fmt.Fprintf(&s.commits, "author %s %d +0000\n", commit.Author, when)
 	}
 	fmt.Fprintf(&s.commits, "committer %s <%[1]s%s> %d +0000\n", commit.Tenant, committerDomain, when)

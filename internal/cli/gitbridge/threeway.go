@@ -174,10 +174,12 @@ type plan struct {
 	mergedWith []uint64
 }
 
+func (p *plan) changeOf(path string) pathChange { return pathChange{p.before[path], p.after[path]} }
+
 func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) {
 	p := &plan{before: map[string]entry{}, after: map[string]entry{}, projectDirs: map[string]bool{}}
 	var goneFromBoth []string
-	equal := i.newEqualChanges(bases, base, theirs)
+	equal := &equalChanges{i, bases, base, theirs}
 	for _, path := range changedPaths(base, theirs) {
 		if err := i.checkReadable(path); err != nil {
 			return nil, err

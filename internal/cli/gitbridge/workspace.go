@@ -104,3 +104,11 @@ func (w *workspace) commit(version uint64) (*api.Commit, error) {
 	}
 	return commits[0], err
 }
+
+func (w *workspace) read(path string, version uint64) (mode uint32, data []byte, err error) {
+	_, err = w.Walk(w.ctx, &api.ExportRequest{Path: api.QuotePath(w.full(path)), At: &version, OneFile: true}, func(_ string, file *api.File) error {
+		mode, data = file.Entry.Mode, file.Data
+		return nil
+	})
+	return mode, data, err
+}

@@ -32,7 +32,7 @@ type Block struct {
 const (
 	ReasonRewritten = "rewritten" // the branch has lost a person's commit
 	ReasonUnrelated = "unrelated" // the directory holds another repository
-	ReasonRefused   = "refused"   // the workspace cannot hold the commit, or not as one checked import
+	ReasonRefused   = "refused"   // the workspace cannot hold the commit, or cannot tell how much of it has landed
 	ReasonLostRuns  = "lost_runs" // the branch has commits of runs that a restore has lost
 )
 
@@ -41,7 +41,7 @@ const namedCommits = 20
 func (m *Mirror) rewritten(dropped string) *Block {
 	return &Block{Reason: ReasonRewritten, Detail: fmt.Sprintf(
 		"The branch no longer has commit %.12s, which the workspace has. To keep it, merge it back there. "+
-			"To drop it, run `branchyard import %s --prefix '%s' --rev %s --base %[1]s`.",
+			"To drop it, run `branchyard import %s --prefix '%s' --rev %s --merge-lines --drop %[1]s`.",
 		dropped, m.host.dir, cmp.Or(m.options.Prefix, "."), fetched(m.options.Branch))}
 }
 
@@ -61,7 +61,7 @@ func (m *Mirror) blockOf(imported *client.ImportReport, err error) (*Block, erro
 	switch lost, isLost := errors.AsType[*gitbridge.LostRunsError](err); {
 	case isLost:
 		return m.lostRuns(lost), nil
-	case errors.Is(err, client.ErrInvalid) || errors.Is(err, limits.ErrExceeded):
+	case errors.Is(err, client.ErrInvalid) || errors.Is(err, limits.ErrExceeded) || errors.Is(err, gitbridge.ErrInDoubt):
 		return &Block{Reason: ReasonRefused, Detail: err.Error()}, nil
 	case err != nil || imported == nil || imported.Receipt.GetOutcome() == api.Committed:
 		return nil, err

@@ -184,6 +184,16 @@ func (m *Mirror) stillEqual(ctx context.Context, now *Report) bool {
 	return err == nil && len(commits) == 0
 }
 
+// noteTip returns errOvertaken if it had to record the tip as the branch's, since the workspace has then moved.
+// If the tenant's check fails on the workspace as it is, a later round records it.
+func noteTip(comparison *gitbridge.Comparison) error {
+	receipt, err := comparison.NoteTip()
+	if receipt.GetOutcome() == api.Committed || receipt.GetReason() == api.ReasonConflict {
+		return errOvertaken
+	}
+	return err
+}
+
 // takeIn returns a comparison in which the workspace has the host's tip, or else why it cannot.
 func (m *Mirror) takeIn(ctx context.Context, report *Report) (*gitbridge.Comparison, *Block, error) {
 	comparison, err := m.pairing.Compare(ctx, report.Tip)
@@ -193,7 +203,7 @@ func (m *Mirror) takeIn(ctx context.Context, report *Report) (*gitbridge.Compari
 	case comparison.Dropped != "":
 		return comparison, m.rewritten(comparison.Dropped), nil
 	case comparison.HasTip():
-		return comparison, nil, nil
+		return comparison, nil, noteTip(comparison)
 	case comparison.Unrelated:
 		return comparison, unrelated(), nil
 	case m.refusal.stands(report.Tip):

@@ -26,6 +26,8 @@ func (j *Job) applyImport(ctx context.Context, encoded []byte) error {
 	}
 	then := j.Fork(kept.Fork)
 	defer then.Close()
+	j.Author = kept.Author
+	j.Branch.KeepOwnMailboxes(kept.OwnMailboxes)
 
 	var diverged Diverged
 	for group := range slices.Chunk(kept.FileReads, lookupGroup) {

@@ -11,7 +11,7 @@ func (r Rules) Checks(spec *api.RunSpec) (own, required []string) {
 	if spec.GetDryRun() {
 		return nil, nil
 	}
-	if !r.Operator || AppliesKept(spec) {
+	if !r.Operator || AppliesKept(spec) || spec.GetApply().GetRun() != "" { // an import names the run whose review it has
 		required = r.Tenant.GetRequiredCheck()
 	}
 	return cmp.Or(spec.GetApply(), spec.GetAutoApply()).GetCheck(), required

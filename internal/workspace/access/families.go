@@ -12,8 +12,12 @@ import (
 func AppliedMarker(serial uint64) string { return fmt.Sprintf("%sapplied/%d", MarkerPrefix, serial) }
 
 // ReviewedTrailer is a line of an import's message. It names a run whose kept changes the import brings, a Unix
-// time by which that run had ended, and the version of the export that the import builds on, or 0.
+// time by which that run had ended, and the version of the export that the import builds on, or 0 if it has changes of
+// that run's which the export lacks.
 const ReviewedTrailer = "Reviewed-Run: %q %d %d\n"
+
+// AcceptedLostRunsTrailer says that an import with reviews is to land even if the cluster has forgotten such a run.
+const AcceptedLostRunsTrailer = "Accepted-Lost-Runs: yes\n"
 
 // FamilyMarker returns the context key that is set by the one commit of the runs that share a snapshot.
 func FamilyMarker(family string) string { return MarkerPrefix + "landed/" + family }

@@ -5,8 +5,9 @@ import (
 )
 
 // The context keys in which imports from git note what files cannot hold. Each ends with the path that it is about.
-// A tenant that may write only part of the prefix keeps its notes under private/TENANT/, and nobody else relies on
-// them. private/TENANT/git-import, which release 0.1 wrote, is still read, and reverting such an import sets it back.
+// A tenant that may write only part of the prefix keeps its notes under private/TENANT/. Others learn of them from
+// keys that begin with "git-import/part-", each of which counts only under its own path.
+// private/TENANT/git-import, which release 0.1 wrote, is still read, and reverting such an import sets it back.
 const (
 	// GitImports is followed by a commit id, a slash and the directory that the commit was imported into.
 	// Its value is JSON: the merge bases, the notes that it built on, and up to 256 of the commits that it brought.
@@ -26,6 +27,9 @@ const GitHistory = MarkerPrefix + "git-history/"
 
 // GitTrailer comes before the revision in the message of a commit that imported one.
 const GitTrailer = "Git-Commit: "
+
+// GitAuthorTrailer comes before the author of the revision's newest commit, in the same message.
+const GitAuthorTrailer = "Git-Author: "
 
 // GitNotePath returns the path that a context key is about, if it is a git note.
 func GitNotePath(key string) (path string, isNote bool) {

@@ -636,6 +636,8 @@ type Kept struct {
 	// An import's: the files, and the prefixes of context keys, that must be as they were at the fork.
 	FileReads    []string `protobuf:"bytes,20,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
 	ContextReads []string `protobuf:"bytes,21,rep,name=context_reads,json=contextReads,proto3" json:"context_reads,omitempty"`
+	// An import's: the author of its revision.
+	Author string `protobuf:"bytes,22,opt,name=author,proto3" json:"author,omitempty"`
 	// Set if the run took a snapshot or started from one. At most one run of a family lands.
 	Family string `protobuf:"bytes,5,opt,name=family,proto3" json:"family,omitempty"`
 	// The snapshot that the agent read, if that is not the fork. It is 0 if the cluster has no such version.
@@ -720,6 +722,13 @@ func (x *Kept) GetContextReads() []string {
 		return x.ContextReads
 	}
 	return nil
+}
+
+func (x *Kept) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 func (x *Kept) GetFamily() string {
@@ -1357,7 +1366,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
 	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
-	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xcc\x03\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xe4\x03\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
@@ -1366,6 +1375,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
 	"file_reads\x18\x14 \x03(\tR\tfileReads\x12#\n" +
 	"\rcontext_reads\x18\x15 \x03(\tR\fcontextReads\x12\x16\n" +
+	"\x06author\x18\x16 \x01(\tR\x06author\x12\x16\n" +
 	"\x06family\x18\x05 \x01(\tR\x06family\x12\x1c\n" +
 	"\aread_at\x18\x06 \x01(\x04H\x00R\x06readAt\x88\x01\x01\x12:\n" +
 	"\arenames\x18\a \x03(\v2 .branchyard.cluster.Kept.RenamesR\arenames\x125\n" +

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/gitmessage"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -53,10 +54,7 @@ func (r *Repository) Describe() (described Description, changed bool) {
 			authors = append(authors, person)
 		}
 	}
-	if len(authors) > 1 {
-		messages = append(messages, "Co-authored-by: "+strings.Join(authors[1:], "\nCo-authored-by: "))
-	}
-	message := strings.ToValidUTF8(strings.Join(messages, "\n\n"), "\uFFFD")
+	message := strings.ToValidUTF8(gitmessage.Join(messages, authors), "\uFFFD")
 	message = strings.ToValidUTF8(message[:min(len(message), limits.MessageText)], "")
 	described = Description{message, cmp.Or(authors...)}
 	changed, r.described = described != r.described, described

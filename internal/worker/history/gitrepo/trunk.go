@@ -195,7 +195,8 @@ func (t *trunk) addLanded(end *pb.End) error {
 	switch {
 	case !isImport:
 		return t.add(described, paths, nil)
-	case len(t.commits) > 0 && imported.Follows != t.tip().id.String():
+	case end.Receipt.Checks != nil || len(t.commits) > 0 && imported.Follows != t.tip().id.String(): // a check may have changed what landed
+		described.Author = "" // who wrote the revision, and not this merge
 		return t.add(described, paths, []gitformat.ID{revision})
 	}
 	original, err := t.r.readCommit(revision)
@@ -225,7 +226,7 @@ func (t *trunk) addPending() error {
 
 // add adds a commit that changes some files, or if paths is nil, any. It merges some imported revisions.
 func (t *trunk) add(described agent.Commit, paths []string, merged []gitformat.ID) error {
-	object := gitformat.Commit{Parents: t.roots, Text: commitText(described)}
+	object := gitformat.Commit{Parents: slices.Concat(t.roots, merged), Text: commitText(described)}
 	if len(t.commits) > 0 {
 		object.Parents = append([]gitformat.ID{t.tip().id}, merged...)
 	}

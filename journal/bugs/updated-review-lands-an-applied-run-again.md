@@ -1,0 +1,7 @@
+# An updated review landed an applied run again
+
+- **Who found it.** A tester of the clients, a model that wrote none of the code.
+- **How it showed.** A run was applied, and a later commit removed its file. The review's branch merged the newest export, and its import brought the file back.
+- **Cause.** The gateway passed over a run that had landed in the export under the import, as though git had merged the two copies into one.
+- **Fix.** The client names that export only if the plan has none of the review's change that the workspace lacks. Otherwise the import ends `already_done`, for any importer.
+- **Test.** "a review of a run that was applied" in `TestImportsProveWhatTheyLand`.
