@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // A database's journal outlives the program that wrote it, and the next one plays it over whatever has the database's path.
@@ -19,7 +20,7 @@ var journalSuffixes = []string{"-wal", "-shm", "-journal", ".wal"}
 func databaseFiles(path string) []string {
 	files := []string{path}
 	for _, suffix := range journalSuffixes {
-		if main, isJournal := strings.CutSuffix(path, suffix); isJournal {
+		if main, isJournal := strings.CutSuffix(path, suffix); isJournal && baseName(path) != suffix {
 			files[0] = main
 		}
 	}
@@ -53,4 +54,23 @@ func (r *rebase) dropSplitDatabases() {
 			}
 		}
 	}
+}
+
+// MisfitJournals returns the journals among some kept changes whose databases have changed since. The branch depends on the others'.
+func MisfitJournals(b *Branch, kept *pb.Kept) (misfits []string, err error) {
+	for _, m := range kept.Mutations {
+		if m.Op != pb.Mutation_PUT_FILE && m.Op != pb.Mutation_EDIT_FILE {
+			continue
+		}
+		if main := databaseFiles(m.Key)[0]; main != m.Key && err == nil {
+			err = b.do(nil, "compare", main, func() error {
+				holds, err := sources{Branch: b, fork: b.world.At(kept.Fork), files: []string{main}}.hold()
+				if !holds {
+					misfits = append(misfits, m.Key)
+				}
+				return err
+			})
+		}
+	}
+	return misfits, err
 }

@@ -106,7 +106,11 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, depended []string) error 
 	for _, m := range files {
 		projects.add(m, func(base []byte) ([]byte, error) { return contentAfter(m, base) })
 	}
-	var diverged Diverged // the changes that are left out
+	journals, err := branch.MisfitJournals(j.Branch, kept)
+	if err != nil {
+		return err
+	}
+	diverged := Diverged{Names: journals} // the changes that are left out
 	if err := projects.judge(&diverged); err != nil {
 		return err
 	}
@@ -135,7 +139,6 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, depended []string) error 
 		}
 	}
 	if j.Repairs {
-		var err error
 		if diverged.Stale, err = j.Branch.OweMisfits(kept, distinct(append(namesOfPaths(depended), leftOut...)), leftOut); err != nil {
 			return err
 		}
