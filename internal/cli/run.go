@@ -211,14 +211,14 @@ func (s *submission) submit(c Call) error {
 		return err
 	}
 	var result *api.RunResult
-	var err error
+	var err, unwritten error
 	switch s.detach = s.detach || s.queue; {
 	case s.queue:
 		result, err = c.Cluster.Queue(c.Context(), s.spec)
 	case s.detach:
 		result, err = c.Cluster.Start(c.Context(), s.spec)
 	default:
-		result, err = runAttached(c, s.spec)
+		result, err = runAttached(c, s.spec, &unwritten)
 	}
 	switch {
 	case err != nil && c.Context().Err() != nil && !s.detach:
@@ -234,7 +234,10 @@ func (s *submission) submit(c Call) error {
 	if s.detach {
 		return Report(c.Command, map[string]any{"id": s.spec.Id}, func(out io.Writer) { Row(out, s.spec.Id) })
 	}
-	return conclude(c, result.Receipt)
+	if err := conclude(c, result.Receipt); err != nil || unwritten == nil {
+		return err
+	}
+	return fmt.Errorf("the run succeeded, but its output was not all written, so fetch it with `branchyard logs %s`: %w", Inert(s.spec.Id), unwritten)
 }
 
 // isOtherCommand reports whether a run's summary shows that it had another command. A masked secret could hide any.
@@ -247,12 +250,15 @@ const interruptLag = time.Second
 
 // runAttached passes on a run's output. If the reader goes, the command ends as SIGPIPE would end it, and the run goes on.
 // But Ctrl-C ends every command of a pipeline, and then the run must still be killed.
-func runAttached(c Call, spec *api.RunSpec) (*api.RunResult, error) {
+// After any other failure to write, which it notes in unwritten, it waits for the receipt.
+func runAttached(c Call, spec *api.RunSpec, unwritten *error) (*api.RunResult, error) {
 	signal.Ignore(syscall.SIGPIPE)
 	show := outputPrinter(c.Command, WantsJSON(c.Command))
 	return c.Cluster.RunAttached(c.Context(), spec, func(frame *api.OutputFrame) {
 		if err := show(frame); errors.Is(err, syscall.EPIPE) && sleep.For(c.Context(), interruptLag) { // the output is kept
 			os.Exit(128 + int(syscall.SIGPIPE))
+		} else if *unwritten == nil {
+			*unwritten = err
 		}
 	})
 }

@@ -161,8 +161,9 @@ func (g *gateway) authenticate(r *http.Request) (*caller, error) {
 	if r.URL.Path == apiconnect.BranchyardJoinProcedure {
 		return g.identifyJoiner(r.Context(), token)
 	}
-	// The operator needs the status most when there is no leader.
-	if r.URL.Path == apiconnect.BranchyardPingProcedure || r.URL.Path == apiconnect.BranchyardGetStatusProcedure && g.node.IsAdmin(token) {
+	// The operator needs the status most when there is no leader. But only a leader can say which history this is.
+	needsNoLeader := r.URL.Path == apiconnect.BranchyardPingProcedure || r.URL.Path == apiconnect.BranchyardGetStatusProcedure && g.node.IsAdmin(token)
+	if needsNoLeader && r.Header.Get(api.HistoryHeader) == "" {
 		if who, err := g.identify(token, nil); err == nil {
 			return who, nil
 		}

@@ -26,6 +26,12 @@ func (c *caller) fence(given *api.Fence, subject string) *pb.Fence {
 
 // checkFence fails unless a fence is still open. The call has then not been answered, so whatever was seen before is its to change.
 func (g *gateway) checkFence(ctx context.Context, fence *pb.Fence) error {
-	_, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
+	_, err := g.tookEffect(ctx, fence)
 	return err
+}
+
+// tookEffect reports whether an earlier try of a fence's call succeeded. Only then does the leader's answer have the configuration.
+func (g *gateway) tookEffect(ctx context.Context, fence *pb.Fence) (bool, error) {
+	response, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
+	return response.GetConfig() != nil, err
 }

@@ -89,7 +89,7 @@ func (p *commitPage) setHistory(id string) {
 }
 
 func (p *commitPage) list(history string, horizon uint64) *api.CommitList {
-	if p.ended || p.Next <= p.request.After {
+	if p.ended || p.Next <= p.request.After || p.Next < horizon {
 		p.Next = 0
 	}
 	if p.setHistory(history); p.Next == 0 && !p.ended && horizon > 0 && horizon-1 > p.request.After {

@@ -75,6 +75,8 @@ func (g *gateway) Verify(ctx context.Context, _ *api.Empty) (*api.VerifyReport, 
 	who := callerOf(ctx)
 	if err := who.mustBeOperator("verify the cluster"); err != nil {
 		return nil, err
+	} else if report := logWentBack(who); report != nil {
+		return report, nil
 	}
 	defer g.pinForVerify(who, who.position.GetHorizon())()
 	return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)

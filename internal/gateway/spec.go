@@ -96,7 +96,7 @@ func checkSpec(spec *api.RunSpec, config *pb.Config, allowInline bool) error {
 			return invalid("an effect's path or key has over %d bytes", limits.PathLength)
 		}
 	}
-	return cmp.Or(checkMessage(spec.Message),
+	return cmp.Or(checkMessage(spec.Message), checkLineEnds("the check", cmp.Or(spec.Apply, spec.AutoApply).GetCheck()),
 		limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize))
 }
 
@@ -119,3 +119,11 @@ func checkLimits(spec *api.RunSpec, tenant *api.Tenant) error {
 }
 
 func hasNUL(text string) bool { return strings.IndexByte(text, 0) >= 0 }
+
+// checkLineEnds refuses a check whose script has a carriage return. A shell takes that for part of a word, so a gate can pass everything.
+func checkLineEnds(what string, argv []string) error {
+	if strings.Contains(access.ScriptOf(argv), "\r") {
+		return invalid("%s has a carriage return, which a shell takes for no line end: save it with LF and not CRLF, and write a wanted one as $(printf '\\r')", what)
+	}
+	return nil
+}

@@ -42,3 +42,14 @@ func TestALogByNamesIsTheLogByScan(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPageLeadsBelowTheKeptHistory(t *testing.T) {
+	const horizon = 9
+	for next, want := range map[uint64][2]uint64{horizon - 1: {0, horizon}, horizon: {horizon, 0}} {
+		page := &commitPage{request: &api.LogRequest{}}
+		page.Next = next
+		if list := page.list("", horizon); [2]uint64{list.Next, list.KeptFrom} != want {
+			t.Errorf("a page that would go on at %d is %v", next, list)
+		}
+	}
+}

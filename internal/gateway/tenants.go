@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"path"
@@ -158,6 +159,9 @@ func checkTenant(tenant *api.Tenant) error {
 	if slices.ContainsFunc(tenant.Secrets, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 || hasNUL(pair) }) {
 		return invalid("each secret must be NAME=VALUE")
 	}
+	if err := cmp.Or(checkLineEnds("the required check", tenant.RequiredCheck), checkLineEnds("the set-up step", tenant.CheckSetup)); err != nil {
+		return err
+	}
 	if _, err := access.ParseHosts(tenant.AllowHosts); err != nil {
 		return invalid("%v", err)
 	}
@@ -171,6 +175,8 @@ func checkTenant(tenant *api.Tenant) error {
 	}
 	return nil
 }
+
+func aboutTenant(name string) string { return "the tenant " + name }
 
 // changeTenant reads, changes and writes a tenant. It goes to the leader even if nothing changes, to close the fence.
 func (g *gateway) changeTenant(ctx context.Context, fence *api.Fence, name string, create bool, change func(*api.Tenant) error) (*api.Tenant, error) {
@@ -194,7 +200,7 @@ func (g *gateway) changeTenant(ctx context.Context, fence *api.Fence, name strin
 			return nil, err
 		}
 	}
-	if err := g.configure(ctx, who.fence(fence, "the tenant "+name), configure); err != nil {
+	if err := g.configure(ctx, who.fence(fence, aboutTenant(name)), configure); err != nil {
 		return nil, err
 	}
 	if made := g.currentRoster().tenants[name]; previous == nil && made != nil {
@@ -214,21 +220,24 @@ func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*
 }
 
 func (g *gateway) RevokeTokens(ctx context.Context, request *api.TokenRequest) (*api.Empty, error) {
-	token := strings.TrimSpace(request.Token)
+	who, token := callerOf(ctx), strings.TrimSpace(request.Token)
 	_, err := g.changeTenant(ctx, request.Fence, request.Tenant, false, func(tenant *api.Tenant) error {
 		had := len(tenant.TokenHashes)
 		if tenant.TokenHashes = withoutToken(tenant.TokenHashes, token); request.Token == "" {
 			tenant.TokenHashes = nil
 		} else if len(tenant.TokenHashes) == had {
-			return g.checkMayBeRevoked(callerOf(ctx).roster, token)
+			if repeated, err := g.tookEffect(ctx, who.fence(request.Fence, aboutTenant(tenant.Name))); repeated || err != nil {
+				return err
+			}
+			return g.whyNotRevoked(who.roster, token)
 		}
 		return nil
 	})
 	return &api.Empty{}, err
 }
 
-// checkMayBeRevoked judges a token that its tenant does not have. Only a repeated revocation is no mistake.
-func (g *gateway) checkMayBeRevoked(roster *roster, token string) error {
+// whyNotRevoked explains a token that its tenant does not have.
+func (g *gateway) whyNotRevoked(roster *roster, token string) error {
 	hash := pki.HashToken(token)
 	switch owner := roster.tokens[string(hash)]; {
 	case owner != nil:
@@ -237,10 +246,8 @@ func (g *gateway) checkMayBeRevoked(roster *roster, token string) error {
 		return invalid("that token is the operator's, and is still valid: use `branchyard rotate token`")
 	case slices.ContainsFunc(roster.config.JoinKeys, func(key *api.JoinKey) bool { return bytes.Equal(key.TokenHash, hash) }):
 		return invalid("that is a join token, and is still valid: use `branchyard node revoke`")
-	case !g.node.Settings.Credentials.CouldHaveMade(token):
-		return invalid("that is not a whole token of this cluster, so nothing was revoked")
 	}
-	return nil
+	return invalid("there is no such token, so nothing was revoked: it is mistyped, or was revoked before")
 }
 
 func withoutToken(hashes [][]byte, token string) [][]byte {

@@ -16,6 +16,8 @@ func (g *gateway) VerifySince(ctx context.Context, request *api.VerifySinceReque
 	who := callerOf(ctx)
 	if err := who.mustBeOperator("verify the cluster"); err != nil {
 		return nil, err
+	} else if report := logWentBack(who); report != nil {
+		return report, nil
 	} else if !upgrade.Complete(who.roster.config) {
 		return nil, failure(connect.CodeFailedPrecondition, "verifying from a version needs every node to have 0.%d: until then, verify everything", upgrade.This)
 	}
@@ -28,6 +30,14 @@ func (g *gateway) VerifySince(ctx context.Context, request *api.VerifySinceReque
 		return nil, failure(connect.CodeOutOfRange, "version %d is no longer kept: verify everything, and then go on from the version that proves", request.Version)
 	}
 	return report, err
+}
+
+// logWentBack returns nil unless a store has commits that the log lacks. An audit looks only as far as the log goes.
+func logWentBack(who *caller) *api.VerifyReport {
+	if who.position.GetError() == "" {
+		return nil
+	}
+	return &api.VerifyReport{Version: who.position.Head, Problem: who.position.Error}
 }
 
 // pinForVerify keeps the history from a version until the result is called. The head stays a little longer, for a verify that goes on from it.

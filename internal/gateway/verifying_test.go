@@ -64,3 +64,17 @@ func TestAVerifyHoldsItsVersionsAndItsLastForTenSecondsMore(t *testing.T) {
 		})
 	}
 }
+
+func TestAVerifyFailsOnALogThatWentBack(t *testing.T) {
+	g, who := gatewayOfAMuteStore(), callerOfRelease(upgrade.This)
+	who.position = &pb.Response{Head: 1, Error: "a store has entries that this log lacks"}
+	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, who), 10*time.Second)
+	defer cancel()
+	all, _ := g.Verify(ctx, nil)
+	since, _ := g.VerifySince(ctx, &api.VerifySinceRequest{Version: 1})
+	for _, report := range []*api.VerifyReport{all, since} {
+		if report.GetOk() || report.GetProblem() != who.position.Error {
+			t.Errorf("the report is %v", report)
+		}
+	}
+}

@@ -13,6 +13,9 @@ import (
 // feedPatience is how long a sequencer may leave readers waiting before the store leaves it.
 const feedPatience = 150 * time.Millisecond
 
+// quietAfter is how long a pull goes unanswered before the next sequencer is asked too. A sound one answers within a second.
+const quietAfter = 5 * time.Second
+
 // A pull is hedged once a read has waited for hedgeFactor times as long as usual, and for minHedge at least.
 const hedgeFactor, minHedge = 3, 4 * time.Millisecond
 
@@ -62,6 +65,7 @@ func (f *follower) ask(address string, request *pb.FeedRequest) {
 //
 // A commit needs only a majority, so the sequencer that feeds a store may lag while reads already want that version.
 // If a read waits for much longer than usual, pull hedges: it asks the next sequencer too, and stays with the quicker.
+// It does the same, much later, if no read waits: one whose disk hangs answers probes, and never sends the old part of its log.
 func (f *follower) pull(
 	ctx context.Context, sequencers []string, request *pb.FeedRequest, assigned <-chan struct{},
 ) (*pb.FeedReply, error) {
@@ -74,7 +78,7 @@ func (f *follower) pull(
 		wanted = f.readers.nextParked()
 	}
 	var wantedAt time.Time
-	var hedge <-chan time.Time
+	hedge := time.After(quietAfter)
 	for {
 		select {
 		case a := <-f.asking.answers:
@@ -82,9 +86,10 @@ func (f *follower) pull(
 			f.backlogged = a.reply.GetThroughIndex() < a.reply.GetCommitIndex()
 			if a.err == nil && a.reply.ThroughIndex >= request.FromIndex && !wantedAt.IsZero() {
 				f.usualWait += (min(time.Since(wantedAt), f.hedgeDelay()) - f.usualWait) / 64
-				if winner := slices.Index(sequencers, a.from); winner >= 0 && a.from != address {
-					f.turn, f.switched = winner, time.Now()
-				}
+			}
+			quicker := a.err == nil && a.reply.ThroughIndex >= request.FromIndex && (!wantedAt.IsZero() || hedges > 0)
+			if winner := slices.Index(sequencers, a.from); quicker && winner >= 0 && a.from != address {
+				f.turn, f.switched = winner, time.Now()
 			}
 			if a.err == nil || a.from == address {
 				return a.reply, a.err
@@ -95,7 +100,9 @@ func (f *follower) pull(
 			if hedges++; hedges < len(sequencers) {
 				f.metrics.hedgedPulls.Inc()
 				f.ask(sequencers[(f.turn+hedges)%len(sequencers)], request)
-				hedge = time.After(f.hedgeDelay())
+				if hedge = time.After(f.hedgeDelay()); wantedAt.IsZero() {
+					hedge = time.After(quietAfter)
+				}
 			}
 		case <-tick.C:
 			if f.node.Peers.To(address).Silent() || f.failures == 0 && f.front && f.starved.Swap(false) {

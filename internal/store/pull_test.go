@@ -81,3 +81,18 @@ func TestAReadDoesNotWaitForASequencerThatLags(t *testing.T) {
 		t.Fatalf("it got %v, and will next ask sequencer %d", reply, f.turn)
 	}
 }
+
+func TestAStoreThatCatchesUpLeavesASequencerThatNeverAnswers(t *testing.T) {
+	ctx, f, sequencer := newFollower(t)
+	f.front = false
+	atOnce := make(chan struct{})
+	close(atOnce)
+	sequencers := []string{sequencer(nil), sequencer(atOnce)}
+	var reply *pb.FeedReply
+	for reply == nil && ctx.Err() == nil {
+		reply, _ = f.pull(ctx, sequencers, &pb.FeedRequest{FromIndex: 7}, nil)
+	}
+	if ctx.Err() != nil || reply.GetThroughIndex() != 7 {
+		t.Fatalf("it got %v", reply)
+	}
+}

@@ -1039,3 +1039,15 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A copy of a run's commit landed again through the mirror](mirrors-advice-repeats-a-run.md) | git | fixed |
 | [The mirror pushed a dropped secret back](mirror-pushes-a-dropped-secret-back.md) | git | fixed |
 | [A restore inside a squash undid a run](restore-inside-a-squash-undoes-a-run.md) | git | fixed |
+| [A mistyped revocation left the token valid](mistyped-revocation-leaves-the-token-valid.md) | tenants | fixed |
+| [A check with Windows line ends passed everything](check-with-windows-line-ends-passes-all.md) | checks | fixed |
+| [`verify` passed on a log that had gone back](verify-passes-on-a-log-that-went-back.md) | operator | fixed |
+| [`status` ignored `--in-history`](status-ignores-the-history.md) | operator | fixed |
+| [A page of a folder's log led to collected history](log-of-a-folder-pages-past-the-horizon.md) | clients | fixed |
+| [`run` dropped its output on a full disk](run-drops-its-output-on-a-full-disk.md) | clients | fixed |
+| [`verify` hung on a hung disk](verify-hangs-on-a-hung-disk.md) | operator | fixed |
+| [A sequencer's hung disk stopped a store from catching up](hung-sequencer-disk-stops-a-stores-catching-up.md) | store | fixed |
+| [A store between its two passes called a kept file gone](partial-copy-calls-a-kept-file-gone.md) | store | fixed |
+| [Listings filled a worker's memory](listings-fill-the-workers-memory.md) | workers | fixed |
+| [A move forgot a secret that had been replaced](move-forgets-a-rotated-secret.md) | secrets | fixed for moves |
+| [A hidden key came back in another case](hidden-key-comes-back-whole.md) | sandbox | fixed, but for a replaced key |

@@ -6,6 +6,6 @@
 
 **Cause.** Clients trim a token, and the revocation did not. A token that matched nothing passed, since the call may be repeated.
 
-**Fix.** The token is trimmed. One that matches nothing is refused if it opens anything else, or is not a whole token of this cluster. A token with one wrong letter still looks like one that was revoked before.
+**Fix.** The token is trimmed. One that matches nothing is refused if it opens anything else, or is not a whole token of this cluster. A token with one wrong letter [was mended later](mistyped-revocation-leaves-the-token-valid.md).
 
 **Test.** `faults/tenants/revoke-leaves-the-token-valid.sh`.

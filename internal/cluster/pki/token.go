@@ -8,7 +8,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,12 +33,6 @@ func (c Credentials) NewToken(oldestGeneration uint32) string {
 		secret = fmt.Sprint(oldestGeneration, "-", secret)
 	}
 	return tokenPrefix + "." + c.Cluster() + "." + secret
-}
-
-// CouldHaveMade reports whether a text has the form of a result of NewToken.
-func (c Credentials) CouldHaveMade(token string) bool {
-	secret, ours := strings.CutPrefix(token, tokenPrefix+"."+c.Cluster()+".")
-	return ours && regexp.MustCompile(`^(\d+-)?[A-Z2-7]{26,}$`).MatchString(secret)
 }
 
 // ClusterOf returns the Cluster of the credentials that made a token.

@@ -42,6 +42,8 @@ const (
 	tenant = "(verify)"
 	// patience is how long a replica may stand still short of the version before it is left out.
 	patience = 10 * time.Second
+	// callLimit is how long a replica may take over one answer. One whose disk hangs still answers probes.
+	callLimit = 45 * time.Second
 	// parallel is how many copies of shards are read at once.
 	parallel = 6
 )
@@ -78,13 +80,25 @@ type holder struct {
 	shard uint32
 	name  string
 	wire  *rpc.Client
+	limit time.Duration // on one call
+}
+
+// ask calls a replica, and takes one that gives no answer in time for unreachable.
+func ask[Request, Reply any](ctx context.Context, h holder, method rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+	bounded, cancel := context.WithTimeout(ctx, h.limit)
+	defer cancel()
+	reply, err := method.Call(bounded, h.wire, request)
+	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
+		return nil, fmt.Errorf("%w: it gave no answer for %v, as when its disk hangs", rpc.ErrUnreachable, h.limit)
+	}
+	return reply, err
 }
 
 func holdersOf(peers *rpc.Pool, config *pb.Config) (holders []holder) {
 	for number, shard := range config.Shards {
 		for _, node := range config.Nodes {
 			if slices.Contains(shard.Replicas, node.Name) {
-				holders = append(holders, holder{uint32(number), node.Name, peers.To(node.Address)})
+				holders = append(holders, holder{uint32(number), node.Name, peers.To(node.Address), callLimit})
 			}
 		}
 	}
@@ -110,10 +124,11 @@ func Run(ctx context.Context, stores *storeclient.Client, peers *rpc.Pool, confi
 }
 
 func horizon(ctx context.Context, holders []holder) (highest uint64) {
+	gone := map[string]bool{}
 	for _, h := range holders {
-		if h.wire.Silence() < time.Second {
-			state, _ := storeapi.State.Call(ctx, h.wire, &pb.StateRequest{Shard: h.shard})
-			highest = max(highest, state.GetHorizon())
+		if !gone[h.name] && h.wire.Silence() < time.Second {
+			state, err := ask(ctx, h, storeapi.State, &pb.StateRequest{Shard: h.shard})
+			highest, gone[h.name] = max(highest, state.GetHorizon()), errors.Is(err, rpc.ErrUnreachable)
 		}
 	}
 	return highest
@@ -214,7 +229,7 @@ func (v *verifier) compareAll(ctx context.Context, m *model, report *api.VerifyR
 // audit yields the rows that a request asks a replica for. It waits for one that is catching up.
 func audit(ctx context.Context, h holder, request *pb.AuditRequest, yield func(*pb.AuditRow)) error {
 	for moved, index := time.Now(), uint64(0); ; {
-		reply, err := storeapi.Audit.Call(ctx, h.wire, request)
+		reply, err := ask(ctx, h, storeapi.Audit, request)
 		if err == nil {
 			for _, row := range reply.Rows {
 				yield(row)
@@ -226,7 +241,7 @@ func audit(ctx context.Context, h holder, request *pb.AuditRequest, yield func(*
 		} else if final := storeapi.Final(err); final != nil || errors.Is(err, rpc.ErrUnreachable) {
 			return cmp.Or(final, err)
 		}
-		if state, _ := storeapi.State.Call(ctx, h.wire, &pb.StateRequest{Shard: h.shard}); state.GetIndex() > index && state.GetVersion() < request.Version {
+		if state, _ := ask(ctx, h, storeapi.State, &pb.StateRequest{Shard: h.shard}); state.GetIndex() > index && state.GetVersion() < request.Version {
 			moved, index = time.Now(), state.Index
 		} else if time.Since(moved) > patience {
 			return err

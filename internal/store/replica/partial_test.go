@@ -47,6 +47,20 @@ func (d *disk) checkPartial(t *testing.T, shard uint32) {
 	}
 }
 
+// checkKeptFiles reads the files of the oldest kept version, which may have been written long before it.
+func (d *disk) checkKeptFiles(t *testing.T, whole *disk) {
+	t.Helper()
+	for i, encoded := range must(whole.Lookup(&pb.LookupRequest{Version: d.log.Horizon, Names: storetest.Paths})).Entries {
+		file := &pb.Entry{}
+		if ok(file.UnmarshalVT(encoded)); file.Kind != pb.Entry_FILE {
+			continue
+		}
+		if _, err := d.Read(&pb.ReadRequest{Path: storetest.Paths[i], Version: file.Version, Length: 1}); err != nil && !errors.Is(err, replica.ErrPartial) {
+			t.Errorf("%q, which version %d has, gives %v", storetest.Paths[i], d.log.Horizon, err)
+		}
+	}
+}
+
 func TestAnEmptyReplicaServesTheCurrentStateBeforeItHasTheHistory(t *testing.T) {
 	for seed := range uint64(3) {
 		log, random := storetest.NewLog(seed), rand.New(rand.NewPCG(seed, 4))
@@ -85,6 +99,8 @@ func TestAnEmptyReplicaServesTheCurrentStateBeforeItHasTheHistory(t *testing.T) 
 			}
 			d.checkPartial(t, shard)
 		}
+		d.apply()
+		d.checkKeptFiles(t, peers[0])
 		if seed%3 == 0 && d.bodyBytes() > peers[0].bodyBytes()*3/4 {
 			t.Errorf("seed %d: the first pass took %d bytes of %d", seed, d.bodyBytes(), peers[0].bodyBytes())
 		}

@@ -60,6 +60,8 @@ func (r *Replica) reading(number int, oldest, newest uint64, read func(*shard) e
 	}
 	if err = read(s); !s.at.Load().sameTenure(at) {
 		return ErrNotHeld
+	} else if err != nil && oldest == anyAge && max(newest, at.horizon) < at.wholeFrom {
+		return ErrPartial // a row that was missing may not have been copied yet, so only a peer can call it collected
 	}
 	return cmp.Or(s.covers(oldest, newest), err)
 }

@@ -60,6 +60,7 @@ func (s *session) arrive(former) (*pb.MovingRun, error) {
 	s.carry(own)
 	s.watch.add(time.Duration(move.ElapsedNs))
 	s.watch.renewLimit()
+	s.Output.secrets.load(moving.Secrets)
 	s.Output.load(move)
 	s.notice("%s", move.Notice)
 	move.Notice = JoinNotices(moving.UntoldNotice, move.Notice)

@@ -13,7 +13,6 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // mostRepeats bounds how often checks call for each other, and how often new settings call for all of them.
@@ -155,7 +154,7 @@ func (s *session) sealCheck(checks *checking) error {
 	}
 	if passed.depth >= mostRepeats && len(checks.due) >= len(due) {
 		const detail = "The checks keep changing each other's files, `%s` among them, so nothing was committed."
-		return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: fmt.Sprintf(detail, summary.ShellWords(passed.argv))}
+		return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: fmt.Sprintf(detail, s.Output.secrets.maskCommand(passed.argv))}
 	}
 	return nil
 }

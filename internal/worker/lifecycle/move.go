@@ -119,6 +119,7 @@ func (o *Open) pack(calls *pb.SavedCalls, untold string) (parcel *Parcel, size i
 	move := moving.Saved.Move
 	move.Start, move.End, move.OutputDropped = output.Start, output.End, output.OutputDropped
 	move.ElapsedNs, move.Calls, moving.UntoldNotice = int64(s.watch.elapsed()), calls, untold
+	moving.Secrets = s.Output.secrets.save()
 	if s.agentCPU != nil {
 		move.CpuNs += int64(s.agentCPU())
 	}

@@ -260,3 +260,24 @@ func (j *journey) drive(p *process) (int, error) {
 		}
 	}
 }
+
+func TestABranchThatMovesStillHidesASecretThatWasReplaced(t *testing.T) {
+	const old = "the-old-key-0123456789"
+	c := newToyCluster(t, nil)
+	setKey := func(value string) {
+		tenant := &api.Tenant{Name: api.DefaultTenant, Secrets: []string{"KEY=" + value}}
+		c.workspace.Configure(&pb.Config{Epoch: c.workspace.Settings().Epoch + 1, Tenants: []*api.Tenant{tenant}})
+	}
+	setKey(old)
+	c.programs = map[string]func(*lifecycle.Command) (int, error){"supervisor": func(command *lifecycle.Command) (int, error) {
+		return c.supervise(command, nil, func(p *process) (int, error) {
+			setKey("another-key-9876543210")
+			p.move()
+			p.commit("Sync with " + old)
+			return 0, nil
+		})
+	}}
+	if receipt := c.execute(&api.RunSpec{Id: "open", Open: true, Command: []string{"supervisor"}}); receipt.GetMessage() != "Sync with ***" {
+		t.Errorf("the receipt is %v", receipt)
+	}
+}

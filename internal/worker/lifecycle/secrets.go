@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // runSecrets hides the secrets that a run's tenant has now, and all that the run has known it to have.
@@ -54,8 +55,35 @@ func (r *runSecrets) now() secrets.Set {
 	return r.add(r.tenant())
 }
 
+// save returns all that is hidden, for another worker to load.
+func (r *runSecrets) save() (pairs [][]byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, pair := range r.pairs {
+		pairs = append(pairs, []byte(pair))
+	}
+	return pairs
+}
+
+func (r *runSecrets) load(pairs [][]byte) {
+	earlier := &api.Tenant{}
+	for _, pair := range pairs {
+		earlier.Secrets = append(earlier.Secrets, string(pair))
+	}
+	r.add(earlier)
+}
+
 // Mask replaces each secret in text.
 func (r *runSecrets) Mask(text string) string { return r.hiddenKeys().Mask(r.now().Mask(text)) }
+
+// maskCommand returns a command as a shell would read it. Its words are masked first, since quoting could hide a secret from the mask.
+func (r *runSecrets) maskCommand(argv []string) string {
+	words := make([]string, len(argv))
+	for i, word := range argv {
+		words[i] = r.Mask(word)
+	}
+	return summary.ShellWords(words)
+}
 
 // hiddenKeys are masked too, in case a file or a variable has one. But output never waits for the rest of a key, since
 // that would tell whoever watches it that a guess had begun well.

@@ -85,7 +85,7 @@ type FetchMove struct {
 	Part   FetchMove_Part `protobuf:"varint,3,opt,name=part,proto3,enum=branchyard.cluster.FetchMove_Part" json:"part,omitempty"`
 	// Each part is fetched once, in order.
 	Offset int64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	// With REQUEST: the worker takes all of a MovingRun. One of release 0.5 does not.
+	// With REQUEST: always set, since a worker of release 0.6 would otherwise leave parts out.
 	TakesAll      bool `protobuf:"varint,5,opt,name=takes_all,json=takesAll,proto3" json:"takes_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -224,9 +224,10 @@ type MovingRun struct {
 	// What the branch had lost before, if its caller has yet to hear of that.
 	UntoldNotice string `protobuf:"bytes,9,opt,name=untold_notice,json=untoldNotice,proto3" json:"untold_notice,omitempty"`
 	// What the run has set aside, and keeps if it ends now.
-	Work *SavedWork `protobuf:"bytes,10,opt,name=work,proto3" json:"work,omitempty"`
-	// It is missing from release 0.5.
-	Standing      *SavedStanding `protobuf:"bytes,11,opt,name=standing,proto3" json:"standing,omitempty"`
+	Work     *SavedWork     `protobuf:"bytes,10,opt,name=work,proto3" json:"work,omitempty"`
+	Standing *SavedStanding `protobuf:"bytes,11,opt,name=standing,proto3" json:"standing,omitempty"`
+	// Every secret that the run has had, as NAME=VALUE, since its files may hold one that was replaced. This is never stored.
+	Secrets       [][]byte `protobuf:"bytes,40,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +335,13 @@ func (x *MovingRun) GetWork() *SavedWork {
 func (x *MovingRun) GetStanding() *SavedStanding {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *MovingRun) GetSecrets() [][]byte {
+	if x != nil {
+		return x.Secrets
 	}
 	return nil
 }
@@ -777,7 +785,7 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\aSCRATCH\x10\x02\"Z\n" +
 	"\vFetchedMove\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.branchyard.cluster.ExecuteR\arequest\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x8b\x04\n" +
+	"\x05piece\x18\x02 \x01(\fR\x05piece\"\xa5\x04\n" +
 	"\tMovingRun\x122\n" +
 	"\x05saved\x18\x01 \x01(\v2\x1c.branchyard.cluster.SavedRunR\x05saved\x12\x1f\n" +
 	"\vhas_scratch\x18\x02 \x01(\bR\n" +
@@ -791,7 +799,8 @@ const file_branchyard_cluster_move_proto_rawDesc = "" +
 	"\runtold_notice\x18\t \x01(\tR\funtoldNotice\x121\n" +
 	"\x04work\x18\n" +
 	" \x01(\v2\x1d.branchyard.cluster.SavedWorkR\x04work\x12=\n" +
-	"\bstanding\x18\v \x01(\v2!.branchyard.cluster.SavedStandingR\bstanding\"\xa8\x01\n" +
+	"\bstanding\x18\v \x01(\v2!.branchyard.cluster.SavedStandingR\bstanding\x12\x18\n" +
+	"\asecrets\x18( \x03(\fR\asecrets\"\xa8\x01\n" +
 	"\tSavedWork\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x18\n" +

@@ -93,3 +93,13 @@ func TestAMaskDoesNotDependOnPiecesOrOnWhatComesBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsMaskedInAnyCase(t *testing.T) {
+	const key = "sk-0f3a-77bc-91de-a0b1c2d3"
+	known := forms{}.with(echoesOf(key)...)
+	for _, echo := range []string{"Sk-0f3a-77bc-91de-A0b1c2d3", "sK-0F3a-77Bc-91dE-a0B1c2D3"} {
+		if got := known.mask("Allow: " + echo + ", Other"); got != "Allow: ***, Other" {
+			t.Errorf("%s became %q", echo, got)
+		}
+	}
+}

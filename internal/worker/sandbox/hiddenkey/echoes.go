@@ -1,6 +1,7 @@
 package hiddenkey
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
@@ -11,26 +12,26 @@ import (
 	"strings"
 )
 
-// forms are the texts to mask. They are never changed in place.
+// forms are the texts to mask in any case, and are kept in lower case. They are never changed in place.
 type forms [][]byte
 
 func (f forms) with(texts ...string) forms {
 	f = slices.Clip(f)
 	for _, text := range texts {
-		if !slices.ContainsFunc(f, func(form []byte) bool { return string(form) == text }) {
-			f = append(f, []byte(text))
+		if added := lowered([]byte(text)); !slices.ContainsFunc(f, func(form []byte) bool { return bytes.Equal(form, added) }) {
+			f = append(f, added)
 		}
 	}
 	return f
 }
 
-// echoesOf returns a key as servers commonly write what they were sent: as it is, in one case, in JSON, HTML or a URL,
+// echoesOf returns a key as servers commonly write what they were sent: as it is, in JSON, HTML or a URL,
 // in hexadecimal, or within base64.
 func echoesOf(key string) []string {
 	quoted, _ := json.Marshal(key) // any string can be
 	inJSON, escaped := string(quoted[1:len(quoted)-1]), strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(key)
 	return slices.Concat([]string{
-		key, strings.ToLower(key), strings.ToUpper(key), inJSON, escaped, strings.ReplaceAll(escaped, "/", `\/`),
+		key, inJSON, escaped, strings.ReplaceAll(escaped, "/", `\/`),
 		url.QueryEscape(key), url.PathEscape(key), html.EscapeString(key), hex.EncodeToString([]byte(key)),
 	}, withSignsEscaped(key), withinBase64(key))
 }
@@ -54,7 +55,7 @@ func withSignsEscaped(key string) (echoes []string) {
 			}
 		}
 	}
-	for _, format := range []string{"%%%02X", "%%%02x", `\u%04X`, `\u%04x`, "&#%d;", "&#x%X;"} {
+	for _, format := range []string{"%%%02x", `\u%04x`, "&#%d;", "&#x%X;"} {
 		for _, chosen := range choices[1:] {
 			var pairs []string
 			for _, sign := range chosen {

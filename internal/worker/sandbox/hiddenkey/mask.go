@@ -57,7 +57,7 @@ type span struct{ from, to int }
 
 // find returns what to hide, in order. From judged on, that depends on what follows the text.
 func (f forms) find(text []byte, more bool) (echoes []span, judged int) {
-	judged = len(text)
+	text, judged = lowered(text), len(text)
 	for _, form := range f {
 		head := headOf(form)
 		for at := 0; ; at++ {
@@ -81,6 +81,17 @@ func (f forms) find(text []byte, more bool) (echoes []span, judged int) {
 	}
 	slices.SortFunc(echoes, func(a, b span) int { return cmp.Compare(a.from, b.from) })
 	return echoes, judged
+}
+
+// lowered returns a copy with its ASCII letters in lower case, and every byte in its place.
+func lowered(text []byte) []byte {
+	lower := bytes.Clone(text)
+	for i, letter := range lower {
+		if 'A' <= letter && letter <= 'Z' {
+			lower[i] += 'a' - 'A'
+		}
+	}
+	return lower
 }
 
 // wordSize says how much of a text's start could be some key that is written like a form.

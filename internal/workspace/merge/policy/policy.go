@@ -120,7 +120,8 @@ func syntaxError(err error, text string, line, column int) error {
 }
 
 func (d Declaration) match() (Match, error) {
-	match := Match{Rule: merge.Rule{Kind: merge.Kind(d.Rule), Format: d.Format}, Tolerate: d.Readers == "tolerate", Check: d.Check}
+	match := Match{Rule: merge.Rule{Kind: merge.Kind(d.Rule), Format: d.Format}, Tolerate: d.Readers == "tolerate"}
+	match.Check = strings.ReplaceAll(d.Check, "\r\n", "\n") // a string of several lines has the file's own line ends
 	switch match.Rule.Kind {
 	case merge.Append, merge.Lines, merge.Keys, merge.Changelog:
 	case "none":

@@ -188,3 +188,12 @@ func TestAStarterNamesLockfilesThatNoRuleMerges(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestACheckOfSeveralLinesIsTheSameWithWindowsLineEnds(t *testing.T) {
+	p, err := Parse("[[merge]]\r\npath = 'a'\r\nrule = 'lines'\r\ncheck = '''\r\n! grep -q bad a\r\n'''\r\n")
+	if err != nil {
+		t.Fatal(err)
+	} else if check := p.Lookup("a").Check; check != "! grep -q bad a\n" {
+		t.Errorf("the check is %q", check)
+	}
+}

@@ -1,0 +1,7 @@
+# A move forgot a secret that had been replaced
+
+- **Found by.** A tester of the guards, a model that wrote none of the code.
+- **How it showed.** After a rotation and a move, the branch's old key showed in its output and landed in its message.
+- **Cause.** The values that a run had known were its worker's alone.
+- **Fix.** A move carries them, from memory to memory. A restart from a snapshot still knows only the current ones, since a snapshot is stored.
+- **Test.** `TestABranchThatMovesStillHidesASecretThatWasReplaced`.
