@@ -150,7 +150,9 @@ func (r *Record) Imported(done Import) error {
 			}
 		}
 		for _, found := range now.regions {
-			found.own.Whole = found.own.Whole || done.Whole
+			if done.Whole {
+				found.complete()
+			}
 			err = errors.Join(err, found.write(notes, done.Version))
 		}
 		return err

@@ -3,6 +3,8 @@ package exported
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -99,6 +101,19 @@ func (r *region) placeUnder(above *region) {
 	if r.above = above; above != nil && above.foreign && above.mark != r.aboveMark {
 		r.foreign, r.targets = true, nil
 	}
+}
+
+// complete notes that the folder has no file at a path that is not listed, nor at an unknown one that has gone since.
+func (r *region) complete() {
+	r.own.Whole = true
+	maps.DeleteFunc(r.own.Files, func(quoted string, file File) bool {
+		if file != Unknown {
+			return false
+		}
+		name, _ := api.UnquotePath(quoted)
+		_, err := os.Lstat(filepath.Join(r.folder, name))
+		return isMissing(err)
+	})
 }
 
 // write saves the region, whose own target is now as of a version.
