@@ -257,3 +257,34 @@ func TestASearchOfAnEditedFileSurvivesAMerge(t *testing.T) {
 	}
 	c.ok("verify")
 }
+
+// The committed file's hit stays as it was each time, and only the merged file's changes.
+func TestASearchOfAnEditedFileMeetsAMergeThatChangesItsAnswer(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.setPolicy("[[merge]]\npath = 'text'\nrule = 'lines'\n[[merge]]\npath = '.ignore'\nrule = 'lines'\n")
+	c.ok("tenant", "set", "checked", "--required-check", "true")
+	for _, story := range []struct {
+		work, rival string
+		lands       bool
+	}{
+		{"sed -i s/old/new/ text; ! rg -q old", "sed -i 1iold text", false},
+		{"sed -i s/old/new/ text; ! grep -rl old .", "sed -i 1iold text", false},
+		{"sed -i s/old/new/ text; rg -n new", "sed -i 1iother text", false},
+		{"sed -i s/old/new/ text; ! rg -q old; echo old >> text", "sed -i 1iold text", false},
+		{"sed -i s/old/new/ text; rg -n new; echo more >> text", "sed -i 1s/1/one/ text", true},
+		{"echo mine >> .ignore; ! rg secret", "sed -i /hidden/d .ignore", false},
+		{"echo mine >> .ignore; ! rg secret", "sed -i 1iother .ignore", true},
+	} {
+		for _, tenant := range []string{"default", "checked"} {
+			c.put("text", "1\n2\n3\n4\nold\n", ".ignore", "hidden\n1\n2\n3\n", "hidden", "secret\n")
+			b := c.open("--tenant", tenant)
+			b.exec(story.work)
+			c.sh(story.rival)
+			if got := c.try("branch", "commit", b.id); (got.code == 0) != story.lands {
+				t.Errorf("as %s, %+v gave %+v", tenant, story, got)
+			}
+			c.try("branch", "close", b.id)
+		}
+	}
+	c.ok("verify")
+}

@@ -70,7 +70,7 @@ As built, there is one lull at a time, and a rest as long after each. If the wor
 
 1. Stores scan their own shards, on half of their cores at most. The worker applies ignore files and the branch's changes.
 2. The worker keeps a hash for each hit. Every few seconds, and before it commits, it tries the search on just the paths that have changed.
-   After an import, or a burst of 262,144 changes, it scans again. Where the run had edited a file under a merge rule before it searched, the search is tried on the merged file.
+   After an import, or a burst of 262,144 changes, it scans again. Where the run had edited a file under a merge rule before it searched, the search is tried on the merged file, [whenever another run has edited it too](bugs/search-misses-a-merged-match.md).
 3. The leader sees no bodies. It commits the run only if nothing under the search's directory, and no ignore file above it, has changed since the
    version to which the worker has followed.
 4. In a busy directory something always has. The leader then holds back commits to it while the worker catches up and submits again.

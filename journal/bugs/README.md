@@ -1051,3 +1051,14 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Listings filled a worker's memory](listings-fill-the-workers-memory.md) | workers | fixed |
 | [A move forgot a secret that had been replaced](move-forgets-a-rotated-secret.md) | secrets | fixed for moves |
 | [A hidden key came back in another case](hidden-key-comes-back-whole.md) | sandbox | fixed, but for a replaced key |
+| [`apply` dropped an entry that was set to its own value](apply-drops-a-set-entry-in-a-commented-file.md) | merging | fixed |
+| [Neighbouring `set_line` calls merged only in a plain commit](neighbouring-set-lines-do-not-apply.md) | merging | fixed |
+| [`apply` refused a lockfile that merges](apply-refuses-a-lockfile-that-merges.md) | merging | fixed |
+| [A search missed a match that a merge brought](search-misses-a-merged-match.md) | merging | fixed |
+| [A changelog's item landed in a release that was cut without it](changelog-item-lands-in-a-dated-release.md) | merging | fixed |
+| [A new release landed inside another](release-lands-inside-another-release.md) | merging | fixed |
+| [New releases were sorted backwards](new-releases-are-sorted-backwards.md) | merging | fixed |
+| [Two Cargo members merged into a cycle](cargo-members-merge-into-a-cycle.md) | merging | fixed |
+| [A missed `entry` did not meet a new requirement with a marker](entry-misses-a-new-marked-requirement.md) | merging | fixed |
+| [Equal bumps of `package.version` merged](equal-bumps-of-a-dotted-version-merge.md) | merging | fixed |
+| [A merged pnpm lockfile had its sections out of order](pnpm-lock-sections-out-of-order.md) | merging | fixed |

@@ -29,20 +29,20 @@ func MayInterrupt(ctx context.Context) bool { return ctx.Value(interruptibleKey{
 // SetMoving says whether Save is for a move. It then takes a sealed branch too, since only one of the two can land.
 func (b *Branch) SetMoving(moving bool) { b.moving.Store(moving) }
 
-// saveSession adds what holds only for the programs that have used the branch. Load takes that, and Resume does not.
+// saveSession adds what holds only for the programs that have used the branch. Load takes that, and Resume only the drafts.
 func (b *Branch) saveSession(saved *pb.SavedBranch) {
 	saved.Origin, saved.Refreshes = b.options.Version, b.refreshes
+	for i, e := range b.entries {
+		if f := saved.Entries[i].File; f != nil && e.file.draft != nil && e.file.draftFor == e && !e.replaced && (b.moving.Load() || e.file.byEntry) {
+			f.Draft = e.file.draft.Save()
+		}
+	}
 	if !b.moving.Load() {
 		return
 	}
 	saved.Looks, saved.Told, saved.Looked, saved.DroppedBy = b.looks, !b.untold, slices.Sorted(maps.Keys(b.looked)), maps.Clone(b.droppedBy)
 	if b.pinned != nil {
 		saved.Policy = &b.pinned.PolicyText
-	}
-	for i, e := range b.entries {
-		if f := saved.Entries[i].File; f != nil && e.file.draft != nil && e.file.draftFor == e && !e.replaced {
-			f.Draft = e.file.draft.Save()
-		}
 	}
 	for i, d := range b.forgotten {
 		if d.reported != nil {
@@ -63,15 +63,15 @@ func (b *Branch) loadSession(saved *pb.SavedBranch) error {
 	if saved.Policy != nil && *saved.Policy != b.pinned.PolicyText { // its read of that is stale, as it was before it moved
 		b.pinned = NewSettings(&pb.Config{Policy: *saved.Policy})
 	}
-	return b.loadDrafts(saved.Entries)
+	return b.loadDrafts(saved.Entries, true)
 }
 
-// loadDrafts lets typed edits merge as narrowly as they did.
-func (b *Branch) loadDrafts(entries []*pb.SavedEntry) error {
+// loadDrafts lets typed edits merge as narrowly as they did. Unless all are needed, one that does not fit is a rewrite.
+func (b *Branch) loadDrafts(entries []*pb.SavedEntry, all bool) error {
 	defer func(pinned *Settings) { b.pinned = pinned }(b.pinned)
 	b.pinned = &Settings{} // each has its rule, so no policy is read
 	for _, e := range entries {
-		if typed := e.File.GetDraft(); typed != nil {
+		if typed := e.File.GetDraft(); typed != nil && (all || b.space.fitsDraft(b.paths[e.Path].file.size()+int64(e.Base.GetSize()))) {
 			draft, err := b.draftOf(b.paths[e.Path].file)
 			if err != nil {
 				return err

@@ -146,6 +146,7 @@ func (r *rebase) rereadSearch(s *recordedSearch) reread {
 		for _, hit := range slices.Concat(given, now) {
 			delete(s.edited, hit.Path)
 		}
+		clear(s.shown)
 		for p := range s.own {
 			s.own[p] = s.Keeps(p.path, p.kind)
 		}

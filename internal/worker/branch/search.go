@@ -36,6 +36,10 @@ type recordedSearch struct {
 	// own says of each changed path that the search came to whether the ignore files let it through.
 	own    map[ownPath]bool
 	edited map[string]editedHit
+	// shown has the last hit that it gave in each changed file. Agreed has the revision and the committed version
+	// whose merge was last found to leave that hit.
+	shown  map[string]uint64
+	agreed map[string][2]uint64
 }
 
 type ownPath struct {
@@ -163,6 +167,7 @@ func (b *Branch) searchSnapshot(compiled *search.Search, spec *pb.Search) (*reco
 		return nil, nil, err
 	}
 	s := &recordedSearch{key: keys.Search(string(description)), scope: compiled.Scope(), own: map[ownPath]bool{}, edited: map[string]editedHit{}}
+	s.shown, s.agreed = map[string]uint64{}, map[string][2]uint64{}
 	// Holding the scope stops every commit in it, so only the attempt that must not lose does.
 	if b.guard.Token {
 		err = b.reserve(slices.Clone(s.scope), compiled.Name())
@@ -181,7 +186,7 @@ func (b *Branch) searchSnapshot(compiled *search.Search, spec *pb.Search) (*reco
 		return nil, nil, errLinked(s.Linked)
 	}
 	if i := slices.IndexFunc(b.searches, func(earlier *recordedSearch) bool { return earlier.key == s.key }); i >= 0 {
-		s.own = b.searches[i].own
+		s.own, s.shown = b.searches[i].own, b.searches[i].shown
 	} else {
 		if err := b.space.afford(s.Memory()); err != nil {
 			return nil, nil, err
@@ -231,7 +236,7 @@ func (b *Branch) withOwnHits(result *recordedSearch, hits []agent.Hit) (_ []agen
 		hit, err := b.tryOwn(result, e)
 		if err != nil {
 			return nil, err
-		} else if hit.Kind != "" {
+		} else if result.shown[e.path] = search.Fingerprint(hit); hit.Kind != "" {
 			hits = append(hits, hit)
 		}
 		for _, line := range hit.Lines {
@@ -327,7 +332,10 @@ func (b *Branch) inheritSearches(from *Branch) error {
 		if err != nil {
 			return err
 		}
-		b.keep(&recordedSearch{Result: result, key: s.key, scope: s.scope, inherited: true, own: maps.Clone(s.own), edited: maps.Clone(s.edited)})
+		b.keep(&recordedSearch{
+			Result: result, key: s.key, scope: s.scope, inherited: true,
+			own: maps.Clone(s.own), edited: maps.Clone(s.edited), shown: maps.Clone(s.shown), agreed: map[string][2]uint64{},
+		})
 	}
 	return nil
 }

@@ -43,12 +43,12 @@ func Bytes(mode uint32, data []byte) Blob {
 // or else something with which the change merges under the path's rule. What it leaves there is never scratch.
 // It uses up no read quota, since the change was bounded where it was made.
 func (b *Branch) Transplant(path string, before, after Blob) error {
-	return b.change("change", []string{path}, func() error { return b.transplant(path, &before.file, &after.file, false) })
+	return b.change("change", []string{path}, func() error { return b.transplant(path, &before.file, &after.file, false, merge.Typed{}) })
 }
 
 // Undo is Transplant for taking back a commit, which left committed in place of former.
 func (b *Branch) Undo(path string, committed, former Blob) error {
-	return b.change("change", []string{path}, func() error { return b.transplant(path, &committed.file, &former.file, true) })
+	return b.change("change", []string{path}, func() error { return b.transplant(path, &committed.file, &former.file, true, merge.Typed{}) })
 }
 
 // TransplantEdit is Transplant for an edit that was kept at a fork.
@@ -66,49 +66,43 @@ func (b *Branch) TransplantEdit(before Blob, kept *pb.Mutation, fork uint64) err
 		if err != nil {
 			return err
 		}
-		if err := b.holdEntriesSet(path, old, change); err != nil {
+		typed, err := b.holdTyped(path, old, edited.Bytes(), change)
+		if err != nil {
 			return err
 		}
 		after := Bytes(before.mode, edited.Bytes()).KeptAs(kept, fork)
-		return b.transplant(path, &before.file, &after.file, false)
+		return b.transplant(path, &before.file, &after.file, false, typed)
 	})
 }
 
-// holdEntriesSet depends on the entries that an edit sets to the values that they had, which its bytes do not show.
+// holdTyped depends on the entries that an edit's typed operations rest on, which its bytes do not show.
 // The error is ErrDiverged if another run has changed one.
-func (b *Branch) holdEntriesSet(path string, old []byte, change *pb.Edit) error {
-	var names []string
-	for _, s := range change.Splices {
-		if !s.AtEnd && bytes.Equal(old[s.Offset:][:s.Remove], s.Insert) {
-			names = append(names, s.Writes...)
-		}
-	}
-	if len(names) == 0 {
-		return nil
+func (b *Branch) holdTyped(path string, old, edited []byte, change *pb.Edit) (typed merge.Typed, err error) {
+	if !slices.ContainsFunc(change.Splices, func(s *pb.Splice) bool { return len(s.Reads) > 0 }) {
+		return typed, nil
 	}
 	defer b.liftQuota()()
 	e, err := b.findTyped(path, excusable)
 	if err != nil || !e.isFile() {
-		return cmp.Or(err, ErrDiverged)
+		return typed, cmp.Or(err, ErrDiverged)
 	}
 	now, errRead := b.readAll(b.fileOf(e))
 	match, err := b.match(path)
 	if err := cmp.Or(errRead, err); err != nil {
-		return err
+		return typed, err
 	}
-	var theirs *pb.Edit
-	if err := b.parse(merge.CostOf(match.Rule, old, now), func() { theirs, err = merge.Diff(match.Rule, 0, old, now) }); err != nil {
-		return err
+	holds := bytes.Equal(old, now) // a file that is too large to parse may still be replaced
+	err = b.parseIfItFits(merge.CostOf(match.Rule, old, edited, now), func() {
+		typed = merge.TypedIn(match.Rule, old, edited, change)
+		holds = typed.HoldsIn(match.Rule, old, now)
+	})
+	if err != nil || !holds {
+		return typed, cmp.Or(err, ErrDiverged)
 	}
-	isSet := setOf(names)
-	changesOne := func(s *pb.Splice) bool {
-		return slices.ContainsFunc(s.Writes, func(name string) bool { return isSet[name] })
+	if len(typed.Names) > 0 {
+		b.dependOn(e, typed.Names)
 	}
-	if err != nil || slices.ContainsFunc(theirs.Splices, changesOne) {
-		return ErrDiverged
-	}
-	b.dependOn(e, names)
-	return nil
+	return typed, nil
 }
 
 // Replace puts a Blob in place of whatever file is at a path, as a change that never merges.
@@ -120,7 +114,7 @@ func (b *Branch) Replace(path string, blob Blob) error {
 	})
 }
 
-func (b *Branch) transplant(path string, before, after *file, undoes bool) error {
+func (b *Branch) transplant(path string, before, after *file, undoes bool, typed merge.Typed) error {
 	defer b.liftQuota()()
 	e, err := b.findTyped(path, excusable)
 	if err != nil {
@@ -153,7 +147,7 @@ func (b *Branch) transplant(path string, before, after *file, undoes bool) error
 	case match.Rule.Kind == merge.Append:
 		return b.transplantUnderAppend(e, before, after, undoes)
 	}
-	return b.transplantByMerging(e, match.Rule, before, after)
+	return b.transplantByMerging(e, match.Rule, before, after, typed)
 }
 
 // transplantUnderAppend holds no whole file in memory, since a log may be long.
@@ -187,7 +181,7 @@ func (b *Branch) transplantUnderAppend(e *entry, before, after *file, undoes boo
 	return err
 }
 
-func (b *Branch) transplantByMerging(e *entry, rule merge.Rule, before, after *file) error {
+func (b *Branch) transplantByMerging(e *entry, rule merge.Rule, before, after *file, typed merge.Typed) error {
 	size := before.size() + after.size() + e.file.size()
 	if err := b.space.chargeDraft(size); err != nil {
 		return err
@@ -201,7 +195,7 @@ func (b *Branch) transplantByMerging(e *entry, rule merge.Rule, before, after *f
 	if err != nil {
 		return err
 	}
-	if merged, err := b.mergeInto(e, rule, base, ours); merged || err != nil {
+	if merged, err := b.mergeInto(e, rule, base, ours, typed); merged || err != nil {
 		return err
 	}
 	return ErrDiverged

@@ -27,6 +27,10 @@ func requestsTo(name string) string { return doubt + "which features of " + name
 
 func releasesOf(name string) string { return doubt + "which features of " + name + " are still used" }
 
+func membersNeededBy(name string) string {
+	return doubt + "whether what " + name + " needs leads back to it"
+}
+
 func (ch change) clash(read, written string) {
 	ch.Reads, ch.Writes = append(ch.Reads, read), append(ch.Writes, written)
 }
@@ -58,6 +62,9 @@ func (c *comparison) addDoubts(before, after *graph) {
 	if c.before.root.Features {
 		c.doubtFeatures(before, after)
 	}
+	if c.before.root.Acyclic {
+		c.doubtCycles(before, after)
+	}
 	if c.before.root.Rehoists {
 		c.doubtHoisting(before, after)
 	}
@@ -84,6 +91,31 @@ func (c *comparison) doubtRemovals() {
 	for _, ch := range c.changes {
 		if ch.clash(removals, reliances); ch.any(withdraws) {
 			ch.clash(reliances, removals)
+		}
+	}
+}
+
+// doubtCycles makes a new need of one of the project's own packages clash with a new need of any that it leads to.
+// A cycle that neither of two edits has alone must go from the one's new need on to the other's.
+func (c *comparison) doubtCycles(before, after *graph) {
+	own := map[string]bool{}
+	for _, node := range c.after.root.Children {
+		if node.Own {
+			own[after.userOf(node)] = true
+		}
+	}
+	var users, targets []string
+	for edge := range after.edges {
+		if !before.edges[edge] && own[edge.user] && own[edge.need.Package] {
+			users, targets = append(users, edge.user), append(targets, edge.need.Package)
+		}
+	}
+	for _, name := range sortedSet(users) {
+		c.asserted = append(c.asserted, membersNeededBy(name))
+	}
+	for _, name := range after.closure(targets) {
+		if own[name] {
+			c.relied = append(c.relied, membersNeededBy(name))
 		}
 	}
 }

@@ -31,6 +31,28 @@ func TestAnEntryInAnotherFormIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatWasMissingMeetsItsKeyInAnyForm(t *testing.T) {
+	rule, base := merge.Rule{Kind: merge.Keys, Format: "requirements.txt"}, "a==1\n"
+	_, _, names, _ := merge.NewDraft(rule, rope.New([]byte(base))).Entry("k")
+	for added, holds := range map[string]bool{"k==1 ; os_name == 'nt'": false, "K[x] @ https://example.com/k.zip ; os_name == 'nt'": false, "l==1 ; os_name == 'nt'": true} {
+		if (merge.Typed{Names: names}).HoldsIn(rule, []byte(base), []byte(base+added+"\n")) != holds {
+			t.Errorf("adding %q should leave the answer as it was: %v", added, holds)
+		}
+	}
+}
+
+func TestOnlyWhatBytesDoNotShowIsHeld(t *testing.T) {
+	for _, c := range readCases(t) {
+		e, err := merge.Diff(c.rule, 1, []byte(c.base), []byte(c.ours))
+		if err != nil {
+			continue
+		}
+		if typed := merge.TypedIn(c.rule, []byte(c.base), []byte(c.ours), e); len(typed.Names)+len(typed.Lines) > 0 {
+			t.Errorf("%s: a rewrite holds %+v", c.title, typed)
+		}
+	}
+}
+
 func TestOneSettingInTwoFormsConflicts(t *testing.T) {
 	rule := merge.Rule{Kind: merge.Keys}
 	for _, form := range []string{"k = 2", "\tk=2", "export k=2", "k := 2", "j=C:\\\nk=2"} {

@@ -316,7 +316,9 @@ func (c *comparison) exchange(path []string, before, after *format.Node, h hunk)
 	gone, added := before.Children[h.Start:h.End], after.Children[h.ReplStart:h.ReplEnd]
 	goneOrders, orders := ordersOf(before, gone), ordersOf(after, added)
 	for i := 1; i < len(orders); i++ { // entries that the agent did not sort keep its order
-		orders[i] = max(orders[i], orders[i-1])
+		if added[i].Follows || orders[i] < orders[i-1] {
+			orders[i] = orders[i-1]
+		}
 	}
 	for len(gone)+len(added) > 0 && c.spend() {
 		s := &pb.Splice{Offset: uint64(offset)}
@@ -370,6 +372,9 @@ func (c *comparison) add(parents []string, before, after *format.Node, s *pb.Spl
 	}
 	if before == nil || after == nil {
 		s.Reads, s.Writes = append(s.Reads, node.Claims...), append(s.Writes, node.Claims...)
+	}
+	if before == nil {
+		s.Reads, s.Writes = append(s.Reads, node.Opposes...), append(s.Writes, node.Asserts...)
 	}
 	for _, side := range []*format.Node{before, after} {
 		if side != nil {

@@ -28,10 +28,7 @@ func openTable(f *format.Format, text string) (*table, error) {
 func (t *table) check(key string) error {
 	node, missing := t.find(key)
 	hidden := len(missing) > 0 && node != t.root && len(node.Children) == 0 && node.Fixed ||
-		len(missing) == 0 && node.Irregular || t.hasAlias(node, key) ||
-		len(missing) == 1 && slices.ContainsFunc(node.Children, func(other *format.Node) bool {
-			return !other.Repeats && strings.HasPrefix(other.Key, missing[0]+" ;")
-		})
+		len(missing) == 0 && node.Irregular || t.hasAlias(node, key)
 	if hidden {
 		return errNotOneEntry(key)
 	}

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -235,6 +237,29 @@ func (r *Result) Clone() (*Result, error) {
 	clone.filter, clone.hits, clone.differing = newFilter(s), maps.Clone(r.hits), maps.Clone(r.differing)
 	clone.files = maps.Clone(r.files)
 	return &clone, err
+}
+
+// Obeying returns a clone that has some ignore files in place of those of the same paths.
+func (r *Result) Obeying(ctx context.Context, files map[string][]byte) (*Result, error) {
+	clone, err := r.Clone()
+	if err != nil {
+		return nil, err
+	}
+	for path, content := range files {
+		clone.setFile(path, content)
+	}
+	return clone, clone.compareAll(ctx)
+}
+
+// ReadsContent reports whether a file's hit depends on its bytes.
+func (r *Result) ReadsContent(path string) bool {
+	return r.matcher != nil && r.reaches(path, agent.HitFile)
+}
+
+// Fingerprint is the same for hits that differ only in their files' times.
+func Fingerprint(hit agent.Hit) uint64 {
+	hit.MtimeNs = 0
+	return xxhash.Sum64(new(hitEncoder).encode(&hit))
 }
 
 // Follow brings the result to another version. After an error it is of no more use.

@@ -10,7 +10,7 @@ func parseCargoLock(text string, start int) (*Node, error) {
 	root := packagesOf(tables, func(table tomlTable) *Node {
 		return table.entry(table.get("source") == "", quotedNeeds)
 	})
-	root.Features, root.Links = true, true
+	root.Features, root.Links, root.Acyclic = true, true, true
 	// The first version of the format keeps every checksum in one table.
 	for i, table := range tables {
 		if table.header == "[metadata]" {

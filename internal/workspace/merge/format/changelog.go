@@ -38,23 +38,21 @@ func sectionRank(level int) string {
 }
 
 var (
-	bullet        = lazy.Regexp(`^\s*([-*+•]|\d{1,3}[.)])(\s|$)`)
-	hashes        = lazy.Regexp(`^#{1,6}`)
-	deepStars     = lazy.Regexp(`^\*{3,} `)
-	label         = lazy.Regexp(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
-	group         = lazy.Regexp(`^\[[^\]]+\]\s*$`)
-	markedTitle   = lazy.Regexp(`^(#{1,6}|={2,6})\s`)
-	blockStart    = lazy.Regexp(`(?i)^(</?(h[1-6]|details|summary|div|section)\b|\.\.(\s|$)|={2,6}\s)`)
-	releaseStart  = lazy.Regexp(`(?i)^\W*((version|release)\s+)?(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
-	fence         = lazy.Regexp("^(```+)[^`]*$|^(~~~+)[^~]*$")
-	releaseTitle  = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
-	fileTitle     = lazy.Regexp(`(?i)^\D*\b(release|version) (notes|history|log)\b\D*$`)
-	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
-	sentence      = lazy.Regexp(`\pL[.!]\s*$`)
-	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
-	leadingZeros  = lazy.Regexp(`\b0+(\d)`)
-	linkTarget    = lazy.Regexp(`^(\[[^\]]+\]|\.\. _[^:]+):`)
-	placeholder   = lazy.Regexp(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
+	bullet         = lazy.Regexp(`^\s*([-*+•]|\d{1,3}[.)])(\s|$)`)
+	hashes         = lazy.Regexp(`^#{1,6}`)
+	deepStars      = lazy.Regexp(`^\*{3,} `)
+	label          = lazy.Regexp(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
+	group          = lazy.Regexp(`^\[[^\]]+\]\s*$`)
+	markedTitle    = lazy.Regexp(`^(#{1,6}|={2,6})\s`)
+	blockStart     = lazy.Regexp(`(?i)^(</?(h[1-6]|details|summary|div|section)\b|\.\.(\s|$)|={2,6}\s)`)
+	releaseStart   = lazy.Regexp(`(?i)^\W*((version|release)\s+)?(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
+	fence          = lazy.Regexp("^(```+)[^`]*$|^(~~~+)[^~]*$")
+	releaseTitle   = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|^\W*\d+\W*$|\b(19|20)\d\d\b|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
+	releaseLine    = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
+	releaseMention = lazy.Regexp(`(?i)^.{0,60}(\d\.\d|\b(19|20)\d\d\b|\bunreleased\b).{0,40}$`)
+	sentence       = lazy.Regexp(`\pL[.!]\s*$`)
+	linkTarget     = lazy.Regexp(`^(\[[^\]]+\]|\.\. _[^:]+):`)
+	placeholder    = lazy.Regexp(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
 )
 
 type section struct {
@@ -65,8 +63,13 @@ type section struct {
 	title  string
 	// previous is the title of the heading before it.
 	previous string
-	// enclosed has the titles that look like releases, and that their markup puts under this release.
-	enclosed []string
+	// underline has the character that underlines it, twice if there is an overline too.
+	underline string
+	indented  bool
+	// alone says that it is no part of a paragraph.
+	alone bool
+	// loose says that it may belong to a release that is not among its parents.
+	loose bool
 	// alike lists the sections among its children by their keys, since two may be equal.
 	alike map[string][]*section
 }
@@ -74,11 +77,7 @@ type section struct {
 type changelogParser struct {
 	text     string
 	lines    []line
-	open     []*section // the root, and then each section that the next line is in
-	sections []*section
-	releases []*section
-	// marked has the last release, and each before it whose markup would make it enclose that one.
-	marked []*section
+	sections []*section // the root, and then each heading
 	// outline says that headings start with stars, as in a GNU NEWS file.
 	outline bool
 	// underlines has the unusual characters that underline headings, in the order of their first use.
@@ -92,16 +91,16 @@ func parseChangelog(text string, start int) (*Node, error) {
 		return nil, errNotText
 	}
 	root := &section{Node: &Node{}, level: releaseLevel - 1}
-	p := changelogParser{text: text, lines: splitLines(text, start), open: []*section{root}, sections: []*section{root}, outline: strings.Contains(text, "\n** ")}
+	p := changelogParser{text: text, lines: splitLines(text, start), sections: []*section{root}, outline: strings.Contains(text, "\n** ")}
 	for i := 0; i < len(p.lines); {
-		l, current := p.lines[i], p.open[len(p.open)-1]
+		l, current := p.lines[i], p.sections[len(p.sections)-1]
 		count, markup, level := p.heading(i)
 		switch {
 		case len(current.Children) == 0 && (l.blank() || (count == 0 || level == textLevel) && placeholder().MatchString(l.text)):
 			// These belong to the heading, so to add or remove a "No changes" is to replace the whole section.
 			count = 1
 		case count > 0:
-			p.openSection(l, p.lines[i+count-1], markup, level)
+			p.openSection(p.lines[i:i+count], markup, level).alone = markup < labelLevel || p.standsAlone(i)
 		default:
 			count = p.itemLength(i)
 			end := p.lines[i+count-1].end
@@ -110,101 +109,80 @@ func parseChangelog(text string, start int) (*Node, error) {
 			})
 		}
 		i += count
-		for _, s := range p.open {
-			s.End = p.lines[i-1].end
+		p.sections[len(p.sections)-1].End = p.lines[i-1].end
+	}
+	rankUnderlines(p.sections[1:])
+	rankPlainReleases(p.sections[1:])
+	orderReleases(text, p.nest())
+	p.tellApart()
+	return root.Node, nil
+}
+
+// nest puts each section in its parent, and returns those that look like releases.
+func (p *changelogParser) nest() (releases []*section) {
+	open, before := p.sections[:1:1], map[*section][]string{}
+	var above lineage
+	for i, s := range p.sections[1:] {
+		if above.enter(s, i == 0); s.loose {
+			before[open[1]] = append(before[open[1]], fmt.Sprintf("\nover %.80s", s.title))
+		}
+		for open[len(open)-1].level >= s.level {
+			open = open[:len(open)-1]
+		}
+		parent := open[len(open)-1]
+		if parent.alike == nil {
+			parent.alike = map[string][]*section{}
+		}
+		parent.Children, parent.alike[s.Key] = append(parent.Children, s.Node), append(parent.alike[s.Key], s)
+		for _, outer := range open {
+			outer.End = s.End
+		}
+		if open, s.Rank = append(open, s), sectionRank(s.level); s.level == releaseLevel {
+			releases = append(releases, s)
+		} else if s.alone && strings.ContainsAny(s.title, digits) { // it may be a release all the same
+			s.meetEveryRelease()
 		}
 	}
-	p.orderReleases()
-	p.tellApart()
-	for _, release := range p.releases {
-		// To add such a title is to replace the release, on all of whose headings its place depends.
-		release.Key = strings.Join(append([]string{release.Key}, release.enclosed...), "\nover ")
+	for s, titles := range before {
+		s.Key += strings.Join(titles, "")
 	}
-	return root.Node, nil
+	return releases
 }
 
 // tellApart gives sections with equal headings keys of their own. Their position alone would let one be taken for
 // another, so all of them are replaced when their number changes, and each is when it comes to follow another heading.
 func (p *changelogParser) tellApart() {
 	for _, parent := range p.sections {
-		for key, alike := range parent.alike {
+		for _, alike := range parent.alike {
 			for i, s := range alike {
 				if len(alike) > 1 {
-					s.Key = fmt.Sprintf("%s\n(%d of %d, after %.80s)", key, i+1, len(alike), s.previous)
+					s.Key = fmt.Sprintf("%s\n(%d of %d, after %.80s)", s.Key, i+1, len(alike), s.previous)
 				}
 			}
 		}
 	}
 }
 
-// orderReleases sorts new releases by version, in the direction that the file has, with an unnumbered one as the
-// newest. Two edits may not add the same version. Nor may they add two that have links which compare a
-// release with the one before, since one of the links would be stale.
-func (p *changelogParser) orderReleases() {
-	const compareLink = "/compare/"
-	linked := strings.Contains(p.text, compareLink)
-	var numbered []string
-	for _, release := range p.releases {
-		version := versionNumber().FindString(release.title)
-		if version == "" {
-			release.Claims, release.Rank = []string{"the release that has no number"}, "\xff"
-		} else {
-			release.Claims, release.Rank = []string{"the release " + version}, versionOrder("v"+leadingZeros().ReplaceAllString(version, "$1"))
-			numbered = append(numbered, release.Rank)
-		}
-		if linked && (version != "" || strings.Contains(release.title, "[") || strings.Contains(p.text[release.Start:release.End], compareLink)) {
-			release.Claims = append(release.Claims, "the chain of links between releases")
-		}
-	}
-	newestFirst := len(numbered) == 0 || numbered[0] >= numbered[len(numbered)-1]
-	for _, release := range p.releases {
-		rank := []byte(release.Rank)
-		for i := range rank {
-			if newestFirst {
-				rank[i] = ^rank[i]
-			}
-		}
-		release.Rank = sectionRank(releaseLevel) + string(rank)
-	}
-}
-
-func (p *changelogParser) openSection(first, last line, markup, level int) {
+func (p *changelogParser) openSection(heading []line, markup, level int) *section {
+	first, last, previous := heading[0], heading[len(heading)-1], p.sections[len(p.sections)-1]
 	// Two edits that each start an empty section's list also add the same blank line after it. One is enough.
-	if items := p.open[len(p.open)-1].Children; len(items) > 0 && items[len(items)-1].Key == "" {
+	if items := previous.Children; len(items) > 0 && items[len(items)-1].Key == "" {
 		blank := items[len(items)-1]
 		blank.Key, blank.Repeats, blank.Rank = "the blank line after the items", false, listEndRank
 	}
 	if level >= labelLevel && margin(first) > 0 {
 		level = min(textLevel+margin(first), deepestLevel)
 	}
-	for p.open[len(p.open)-1].level >= level {
-		p.open = p.open[:len(p.open)-1]
-	}
-	parent := p.open[len(p.open)-1]
 	title := strings.Trim(p.text[first.start:last.end], "=-~^ \t\r\n")
 	if link := linkTarget().FindString(first.text); link != "" {
 		title = link
 	}
-	node := &Node{Key: title, Start: first.start, MayBeEmpty: true, Rank: sectionRank(level), Count: true}
-	s := &section{Node: node, level: level, markup: markup, title: title, previous: p.sections[len(p.sections)-1].title}
-	if level == releaseLevel {
-		// It may only look like a release, and belong to the one that its markup puts it under. So it goes with that one's heading.
-		for len(p.marked) > 0 && p.marked[len(p.marked)-1].markup >= markup {
-			p.marked = p.marked[:len(p.marked)-1]
-		}
-		for _, above := range p.marked {
-			node.Key += fmt.Sprintf("\nunder %.80s", above.title)
-			if !fileTitle().MatchString(above.title) {
-				above.enclosed = append(above.enclosed, fmt.Sprintf("%.80s", title))
-			}
-		}
-		p.releases, p.marked = append(p.releases, s), append(p.marked, s)
-	}
-	if parent.alike == nil {
-		parent.alike = map[string][]*section{}
-	}
-	parent.Children, parent.alike[node.Key] = append(parent.Children, node), append(parent.alike[node.Key], s)
-	p.open, p.sections = append(p.open, s), append(p.sections, s)
+	p.sections = append(p.sections, &section{
+		Node:  &Node{Key: title, Start: first.start, MayBeEmpty: true, Count: true},
+		level: level, markup: markup, title: title, previous: previous.title, indented: margin(first) > 0,
+		underline: strings.Repeat(strings.TrimSpace(last.text)[:1], len(heading)-1),
+	})
+	return p.sections[len(p.sections)-1]
 }
 
 // underlineLevel returns the level of a heading with this line below it, or 0.
@@ -250,7 +228,7 @@ func (p *changelogParser) heading(i int) (count, markup, level int) {
 		return 1, textLevel, textLevel
 	case releaseLine().MatchString(title) && sentence().MatchString(title):
 		return 1, textLevel, releaseLevel
-	case releaseLine().MatchString(title):
+	case releaseLine().MatchString(title) || p.standsAlone(i) && releaseMention().MatchString(title):
 		return 1, labelLevel, releaseLevel
 	case label().MatchString(title) || group().MatchString(title) || blockStart().MatchString(title):
 		return 1, labelLevel, labelLevel
@@ -261,6 +239,14 @@ func (p *changelogParser) heading(i int) (count, markup, level int) {
 		return count, markup, releaseLevel
 	}
 	return count, markup, markup
+}
+
+// standsAlone reports whether a line is no sentence, nor part of a paragraph.
+func (p *changelogParser) standsAlone(i int) bool {
+	ends := func(next line) bool {
+		return next.blank() || margin(next) > 0 || bullet().MatchString(next.text) || label().MatchString(next.text)
+	}
+	return (i == 0 || p.lines[i-1].blank()) && (i+1 == len(p.lines) || ends(p.lines[i+1])) && !sentence().MatchString(p.lines[i].text)
 }
 
 func (p *changelogParser) isOverline(i int) bool {

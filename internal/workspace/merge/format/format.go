@@ -42,6 +42,8 @@ type Node struct {
 
 	// Rank, if set, sorts the node in place of its parent's Order.
 	Rank string
+	// Follows keeps it with the node before it, if one edit adds both.
+	Follows bool
 	// Repeats marks a comment, a blank line or a list item. Its key is its text, and equal ones are all kept.
 	// Without a Rank it stays with the entry after it.
 	Repeats bool
@@ -56,6 +58,8 @@ type Node struct {
 	Count bool
 	// Claims names things that only one of two concurrent edits may change by adding or removing such a node.
 	Claims []string
+	// Asserts and Opposes name what an edit that adds the node says, and what no concurrent one may have said.
+	Asserts, Opposes []string
 	// Aliases are the other keys that a program may take an entry to set. A change to it is a change to them.
 	Aliases []string
 	// Irregular marks an entry that is not its key and then a value on one line.
@@ -80,6 +84,8 @@ type Node struct {
 	Extras bool
 	// Links, on the root, says that a package may claim a native library unseen, which only one may do.
 	Links bool
+	// Acyclic, on the root, says that the project's own packages may not need each other, except in ways that the file does not show.
+	Acyclic bool
 	// Rehoists, on the root, says that the shortest paths to a package decide where each of its versions is installed.
 	Rehoists bool
 }

@@ -26,6 +26,8 @@ type statement struct {
 	hasNumber   bool
 	// hasDigits is for a whole number in quotes.
 	hasDigits bool
+	// hasVersion is for a key of that name, which may be dotted or in an inline table.
+	hasVersion bool
 }
 
 // longestKey bounds a key with all its parts. Names are made of each of its beginnings, for every entry under it.
@@ -40,6 +42,10 @@ func isNumber(value *unstable.Node) bool {
 
 func isDigits(value *unstable.Node) bool {
 	return value.Kind == unstable.String && isWholeNumber(string(value.Data))
+}
+
+func isVersionKey(node *unstable.Node) bool {
+	return node.Kind == unstable.Key && string(node.Data) == "version"
 }
 
 func holds(value *unstable.Node, wanted func(*unstable.Node) bool) bool {
@@ -72,6 +78,7 @@ func statementsOf(text []byte, lineCount int) ([]statement, error) {
 		}
 		if s.kind == unstable.KeyValue {
 			s.hasNumber, s.hasDigits = holds(expression.Value(), isNumber), holds(expression.Value(), isDigits)
+			s.hasVersion = holds(expression, isVersionKey)
 		}
 		if len(statements) > 0 {
 			statements[len(statements)-1].last = s.first - 1
@@ -167,7 +174,7 @@ func manifestEntry(table []string, s statement, lines []line) *Node {
 	}
 	steer(node, path, lines)
 	isRequirement := slices.ContainsFunc(path, func(key string) bool { return strings.HasSuffix(key, "dependencies") })
-	node.Count = s.hasNumber || s.hasDigits && !isRequirement || field.key == "version"
+	node.Count = s.hasNumber || (s.hasDigits || s.hasVersion) && !isRequirement || field.key == "version"
 	node.Claims = definitions(path, len(table)+1)
 	return node
 }

@@ -30,11 +30,14 @@ func parsePnpmLock(text string, start int) (*Node, error) {
 	}
 	root := &Node{Order: listedOrder("lockfileVersion", "settings", "catalogs", "overrides", "specifiers",
 		"dependencies", "optionalDependencies", "devDependencies", "importers", "packages", "snapshots")}
+	fields := append([]string{"specifiers"}, pnpmDependencyFields...)
 	for _, section := range blocksOf(lines) {
 		if key, version := section.field(); key == "lockfileVersion" && !pnpmVersion().MatchString(version) {
 			return nil, unknownVersion(version)
+		} else if key == "lockfileVersion" && version >= "9" {
+			fields = nil // an importer's are sorted by name
 		}
-		root.Children = append(root.Children, pnpmSection(section))
+		root.Children = append(root.Children, pnpmSection(section, fields))
 	}
 	if root.Child("lockfileVersion") == nil {
 		return nil, errors.New("it has no lockfileVersion")
@@ -42,7 +45,7 @@ func parsePnpmLock(text string, start int) (*Node, error) {
 	return root, nil
 }
 
-func pnpmSection(section block) *Node {
+func pnpmSection(section block, importerFields []string) *Node {
 	switch key := section.key(); {
 	case key == "importers":
 		return section.group(func(importer block) *Node {
@@ -55,7 +58,7 @@ func pnpmSection(section block) *Node {
 					}
 				}
 			})
-			node.Order = listedOrder(append([]string{"specifiers"}, pnpmDependencyFields...)...)
+			node.Order = listedOrder(importerFields...)
 			return node
 		})
 	case key == "packages" || key == "snapshots":

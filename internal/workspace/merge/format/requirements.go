@@ -126,7 +126,7 @@ func requirement(l line) *Node {
 	case name != "":
 		node.Key, node.Provides = pythonName(name), []string{pythonName(name)}
 		if _, marker, conditional := strings.Cut(code, ";"); conditional {
-			node.Key += " ;" + marker
+			node.Key, node.Aliases = node.Key+" ;"+marker, append(node.Aliases, node.Key)
 		}
 	default:
 		node.Claims = []string{"the requirements that have no name"} // Two different changes to one would look like additions.
