@@ -147,7 +147,8 @@ func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End, fo
 			others = true
 		case forGit && (m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT):
 			if _, isNote := access.GitNotePath(m.Key); isNote && who.rules.CanUseContext(m.Key) {
-				files = append(files, changedFile{path: m.Key, note: m})
+				shown := &pb.Mutation{Op: m.Op, Key: m.Key, Value: who.rules.ShownContext(m.Key, m.Value)}
+				files = append(files, changedFile{path: m.Key, note: shown})
 			}
 		}
 		return nil

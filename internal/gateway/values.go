@@ -62,7 +62,7 @@ func (g *gateway) GetContext(ctx context.Context, request *api.KeyRequest) (*api
 		if err == nil && !found {
 			err = notFound("the context key %q does not exist at version %d", key, v.Version)
 		}
-		return &api.ContextEntry{Key: request.Key, Value: value}, err
+		return &api.ContextEntry{Key: request.Key, Value: v.caller.rules.ShownContext(key, value)}, err
 	})
 }
 
@@ -77,7 +77,8 @@ func (g *gateway) ListCounters(ctx context.Context, request *api.KeyRequest) (pa
 func (g *gateway) ListContext(ctx context.Context, request *api.KeyRequest) (page *api.ContextList, err error) {
 	page = &api.ContextList{}
 	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_CONTEXT, request, func(key string, entry *pb.Entry) {
-		page.Entries = append(page.Entries, &api.ContextEntry{Key: key, Value: entry.Content, Version: entry.Version})
+		shown := callerOf(ctx).rules.ShownContext(entry.Name, entry.Content)
+		page.Entries = append(page.Entries, &api.ContextEntry{Key: key, Value: shown, Version: entry.Version})
 	})
 	return page, err
 }

@@ -181,7 +181,10 @@ func (b *Branch) checkContextKey(key string) error {
 
 // ContextGet implements agent.Calls.
 func (b *Branch) ContextGet(key string) (value []byte, found bool, err error) {
-	got, err := query(b, nil, "get context key", key, func() (contextValue, error) { return b.getContext(key) })
+	got, err := query(b, nil, "get context key", key, func() (contextValue, error) {
+		got, err := b.getContext(key)
+		return contextValue{b.rules.ShownContext(key, got.data), got.found}, err
+	})
 	return got.data, got.found, err
 }
 
@@ -263,13 +266,13 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 		}
 		for _, stored := range committed {
 			if len(b.data.byName[contextKind+stored.Name]) == 0 {
-				pairs = append(pairs, agent.Pair{Key: stored.Name, Value: stored.Content})
+				pairs = append(pairs, agent.Pair{Key: stored.Name, Value: b.rules.ShownContext(stored.Name, stored.Content)})
 			}
 		}
 		for _, m := range b.data.mutations {
 			listed := m.Op == pb.Mutation_PUT_CONTEXT && m.Key != "" && strings.HasPrefix(m.Key, prefix)
 			if listed && b.rules.CanUseContext(m.Key) { // a check's branch has the operator's changes too
-				pairs = append(pairs, agent.Pair{Key: m.Key, Value: m.Value})
+				pairs = append(pairs, agent.Pair{Key: m.Key, Value: b.rules.ShownContext(m.Key, m.Value)})
 			}
 		}
 		slices.SortFunc(pairs, func(a, b agent.Pair) int { return strings.Compare(a.Key, b.Key) })

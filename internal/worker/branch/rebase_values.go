@@ -169,7 +169,7 @@ func (b *Branch) valueText(key keys.Key, name string) func(Snapshot) ([]byte, er
 	case keys.Context(short):
 		return func(at Snapshot) ([]byte, error) {
 			value, found, err := at.ContextGet(b.ctx, short)
-			return asLine(value, found), err
+			return asLine(b.rules.ShownContext(short, value), found), err
 		}
 	case keys.Counter(short):
 		return func(at Snapshot) ([]byte, error) {
@@ -199,7 +199,7 @@ func (b *Branch) contextText(at Snapshot, dir string) (text []byte, err error) {
 		switch {
 		case !b.rules.CanUseContext(e.Name):
 		case size <= diffFileSize:
-			text = fmt.Appendf(text, "%s: %s", e.Name, asLine(e.Content, true))
+			text = fmt.Appendf(text, "%s: %s", e.Name, asLine(b.rules.ShownContext(e.Name, e.Content), true))
 		default:
 			text = fmt.Appendf(text, "%s: as of version %d\n", e.Name, e.Version)
 		}

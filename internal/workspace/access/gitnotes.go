@@ -1,6 +1,7 @@
 package access
 
 import (
+	"encoding/json"
 	"strings"
 )
 
@@ -44,6 +45,19 @@ func GitNotePath(key string) (path string, isNote bool) {
 		return "", true
 	}
 	return strings.CutPrefix(key, GitSubmodules)
+}
+
+// ShownContext returns what the tenant may have of a value that it can use. The note of an import has hashes of paths and
+// contents, against which guesses can be tested. One that may not read all of those needs only the rest, for its own imports.
+func (r Rules) ShownContext(key string, value []byte) []byte {
+	var note map[string]json.RawMessage
+	if path, _ := GitNotePath(key); !strings.HasPrefix(key, GitImports) || r.CanRead(path) || json.Unmarshal(value, &note) != nil {
+		return value
+	}
+	delete(note, "local")
+	delete(note, "sent")
+	shown, _ := json.Marshal(note) // it has just been parsed
+	return shown
 }
 
 // CanImportContext is CanWriteContext for a key that comes with an import, apart from those of its history.

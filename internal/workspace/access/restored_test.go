@@ -16,3 +16,13 @@ func TestOnlyWhoeverReadsEveryFileGetsARestoresFingerprints(t *testing.T) {
 		t.Error("a tenant with no read prefix may not")
 	}
 }
+
+func TestAnImportsNoteHasHashesOnlyForWhoeverReadsItsFolder(t *testing.T) {
+	const note = `{"bases":["b"],"local":["/0123"],"sent":"AAAA"}`
+	guests := access.Rules{Tenant: &api.Tenant{Name: "guests", ReadPrefixes: []string{"web"}}}
+	for key, want := range map[string]string{access.GitImports + "id/": `{"bases":["b"]}`, access.GitImports + "id/web": note, "other": note} {
+		if got := guests.ShownContext(key, []byte(note)); string(got) != want {
+			t.Errorf("of %s, a tenant with a read prefix is shown %s", key, got)
+		}
+	}
+}
