@@ -5813,7 +5813,7 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1bbranchyard/v1/archive.proto\x1a\x1abranchyard/v1/backup.proto\x1a\x1cbranchyard/v1/campaign.proto\x1a\x1abranchyard/v1/export.proto\x1a\x19branchyard/v1/image.proto\x1a\x1dbranchyard/v1/retention.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
+	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1bbranchyard/v1/archive.proto\x1a\x1abranchyard/v1/backup.proto\x1a\x1cbranchyard/v1/campaign.proto\x1a\x19branchyard/v1/image.proto\x1a\x1dbranchyard/v1/retention.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
 	"\x05Empty\"\x97\x01\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -6281,7 +6281,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xe2!\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\x9d!\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -6308,8 +6308,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"GetHistory\x12\x14.branchyard.v1.Empty\x1a\x16.branchyard.v1.History\x12:\n" +
 	"\x04List\x12\x1a.branchyard.v1.PathRequest\x1a\x16.branchyard.v1.Listing\x127\n" +
 	"\x04Read\x12\x1a.branchyard.v1.PathRequest\x1a\x13.branchyard.v1.File\x12B\n" +
-	"\x06Export\x12\x1c.branchyard.v1.ExportRequest\x1a\x18.branchyard.v1.FileBatch0\x01\x12C\n" +
-	"\aExports\x12\x1d.branchyard.v1.ExportsRequest\x1a\x19.branchyard.v1.ExportList\x12E\n" +
+	"\x06Export\x12\x1c.branchyard.v1.ExportRequest\x1a\x18.branchyard.v1.FileBatch0\x01\x12E\n" +
 	"\x06Import\x12\x1c.branchyard.v1.ImportRequest\x1a\x1b.branchyard.v1.ImportResult(\x01\x12;\n" +
 	"\x03Log\x12\x19.branchyard.v1.LogRequest\x1a\x19.branchyard.v1.CommitList\x12A\n" +
 	"\x05Watch\x12\x1b.branchyard.v1.WatchRequest\x1a\x19.branchyard.v1.CommitList0\x01\x12=\n" +
@@ -6461,25 +6460,23 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*GetCampaignRequest)(nil),     // 91: branchyard.v1.GetCampaignRequest
 	(*ListCampaignsRequest)(nil),   // 92: branchyard.v1.ListCampaignsRequest
 	(*ControlCampaignRequest)(nil), // 93: branchyard.v1.ControlCampaignRequest
-	(*ExportsRequest)(nil),         // 94: branchyard.v1.ExportsRequest
-	(*JoinRequest)(nil),            // 95: branchyard.v1.JoinRequest
-	(*ImagePart)(nil),              // 96: branchyard.v1.ImagePart
-	(*Image)(nil),                  // 97: branchyard.v1.Image
-	(*HeldHistory)(nil),            // 98: branchyard.v1.HeldHistory
-	(*BackupRequest)(nil),          // 99: branchyard.v1.BackupRequest
-	(*RestoreQueueRequest)(nil),    // 100: branchyard.v1.RestoreQueueRequest
-	(*SnapshotPart)(nil),           // 101: branchyard.v1.SnapshotPart
-	(*ArchiveNote)(nil),            // 102: branchyard.v1.ArchiveNote
-	(*ArchiveLogRequest)(nil),      // 103: branchyard.v1.ArchiveLogRequest
-	(*ArchivePageRequest)(nil),     // 104: branchyard.v1.ArchivePageRequest
-	(*StartCampaignResult)(nil),    // 105: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 106: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 107: branchyard.v1.CampaignList
-	(*ExportList)(nil),             // 108: branchyard.v1.ExportList
-	(*ImageList)(nil),              // 109: branchyard.v1.ImageList
-	(*JoinResult)(nil),             // 110: branchyard.v1.JoinResult
-	(*QueuePart)(nil),              // 111: branchyard.v1.QueuePart
-	(*ArchiveRecords)(nil),         // 112: branchyard.v1.ArchiveRecords
+	(*JoinRequest)(nil),            // 94: branchyard.v1.JoinRequest
+	(*ImagePart)(nil),              // 95: branchyard.v1.ImagePart
+	(*Image)(nil),                  // 96: branchyard.v1.Image
+	(*HeldHistory)(nil),            // 97: branchyard.v1.HeldHistory
+	(*BackupRequest)(nil),          // 98: branchyard.v1.BackupRequest
+	(*RestoreQueueRequest)(nil),    // 99: branchyard.v1.RestoreQueueRequest
+	(*SnapshotPart)(nil),           // 100: branchyard.v1.SnapshotPart
+	(*ArchiveNote)(nil),            // 101: branchyard.v1.ArchiveNote
+	(*ArchiveLogRequest)(nil),      // 102: branchyard.v1.ArchiveLogRequest
+	(*ArchivePageRequest)(nil),     // 103: branchyard.v1.ArchivePageRequest
+	(*StartCampaignResult)(nil),    // 104: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 105: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 106: branchyard.v1.CampaignList
+	(*ImageList)(nil),              // 107: branchyard.v1.ImageList
+	(*JoinResult)(nil),             // 108: branchyard.v1.JoinResult
+	(*QueuePart)(nil),              // 109: branchyard.v1.QueuePart
+	(*ArchiveRecords)(nil),         // 110: branchyard.v1.ArchiveRecords
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
 	80,  // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
@@ -6567,110 +6564,108 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	30,  // 82: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
 	30,  // 83: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
 	34,  // 84: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	94,  // 85: branchyard.v1.Branchyard.Exports:input_type -> branchyard.v1.ExportsRequest
-	36,  // 86: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	43,  // 87: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	45,  // 88: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	46,  // 89: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	48,  // 90: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	51,  // 91: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	51,  // 92: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	51,  // 93: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	51,  // 94: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	51,  // 95: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	51,  // 96: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,   // 97: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,   // 98: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,   // 99: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
-	1,   // 100: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,   // 101: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	59,  // 102: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	63,  // 103: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	64,  // 104: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	64,  // 105: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	66,  // 106: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	67,  // 107: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
-	95,  // 108: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	96,  // 109: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
-	96,  // 110: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
-	61,  // 111: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
-	62,  // 112: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
-	97,  // 113: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
-	98,  // 114: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
-	99,  // 115: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
-	100, // 116: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
-	99,  // 117: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
-	101, // 118: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
-	102, // 119: branchyard.v1.Branchyard.NoteArchive:input_type -> branchyard.v1.ArchiveNote
-	103, // 120: branchyard.v1.Branchyard.ReadArchiveLog:input_type -> branchyard.v1.ArchiveLogRequest
-	104, // 121: branchyard.v1.Branchyard.ReadArchivePage:input_type -> branchyard.v1.ArchivePageRequest
-	1,   // 122: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	76,  // 123: branchyard.v1.Branchyard.VerifySince:input_type -> branchyard.v1.VerifySinceRequest
-	2,   // 124: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,   // 125: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,   // 126: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,   // 127: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11,  // 128: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13,  // 129: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,   // 130: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11,  // 131: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	27,  // 132: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,   // 133: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	105, // 134: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	106, // 135: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	107, // 136: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	106, // 137: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21,  // 138: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21,  // 139: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21,  // 140: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21,  // 141: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	21,  // 142: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
-	28,  // 143: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	29,  // 144: branchyard.v1.Branchyard.GetHistory:output_type -> branchyard.v1.History
-	32,  // 145: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	33,  // 146: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	35,  // 147: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	108, // 148: branchyard.v1.Branchyard.Exports:output_type -> branchyard.v1.ExportList
-	40,  // 149: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	44,  // 150: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	44,  // 151: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	47,  // 152: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	49,  // 153: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	52,  // 154: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	53,  // 155: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	54,  // 156: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	55,  // 157: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	56,  // 158: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	57,  // 159: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	58,  // 160: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	60,  // 161: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	109, // 162: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
-	68,  // 163: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	73,  // 164: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	81,  // 165: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	84,  // 166: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	65,  // 167: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,   // 168: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,   // 169: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	1,   // 170: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
-	110, // 171: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	1,   // 172: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
-	96,  // 173: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
-	97,  // 174: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
-	1,   // 175: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
-	85,  // 176: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
-	98,  // 177: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
-	111, // 178: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
-	1,   // 179: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
-	101, // 180: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
-	1,   // 181: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
-	112, // 182: branchyard.v1.Branchyard.NoteArchive:output_type -> branchyard.v1.ArchiveRecords
-	112, // 183: branchyard.v1.Branchyard.ReadArchiveLog:output_type -> branchyard.v1.ArchiveRecords
-	112, // 184: branchyard.v1.Branchyard.ReadArchivePage:output_type -> branchyard.v1.ArchiveRecords
-	77,  // 185: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	77,  // 186: branchyard.v1.Branchyard.VerifySince:output_type -> branchyard.v1.VerifyReport
-	124, // [124:187] is the sub-list for method output_type
-	61,  // [61:124] is the sub-list for method input_type
+	36,  // 85: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	43,  // 86: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	45,  // 87: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	46,  // 88: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	48,  // 89: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	51,  // 90: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	51,  // 91: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	51,  // 92: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	51,  // 93: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	51,  // 94: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	51,  // 95: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,   // 96: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,   // 97: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,   // 98: branchyard.v1.Branchyard.ListImages:input_type -> branchyard.v1.Empty
+	1,   // 99: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,   // 100: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	59,  // 101: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	63,  // 102: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	64,  // 103: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	64,  // 104: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	66,  // 105: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	67,  // 106: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
+	94,  // 107: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	95,  // 108: branchyard.v1.Branchyard.PutImagePart:input_type -> branchyard.v1.ImagePart
+	95,  // 109: branchyard.v1.Branchyard.GetImagePart:input_type -> branchyard.v1.ImagePart
+	61,  // 110: branchyard.v1.Branchyard.AddImage:input_type -> branchyard.v1.AddImageRequest
+	62,  // 111: branchyard.v1.Branchyard.RemoveImage:input_type -> branchyard.v1.ImageRequest
+	96,  // 112: branchyard.v1.Branchyard.GetImageManifest:input_type -> branchyard.v1.Image
+	97,  // 113: branchyard.v1.Branchyard.HoldHistory:input_type -> branchyard.v1.HeldHistory
+	98,  // 114: branchyard.v1.Branchyard.BackUpQueue:input_type -> branchyard.v1.BackupRequest
+	99,  // 115: branchyard.v1.Branchyard.RestoreQueue:input_type -> branchyard.v1.RestoreQueueRequest
+	98,  // 116: branchyard.v1.Branchyard.BackUpSnapshots:input_type -> branchyard.v1.BackupRequest
+	100, // 117: branchyard.v1.Branchyard.RestoreSnapshot:input_type -> branchyard.v1.SnapshotPart
+	101, // 118: branchyard.v1.Branchyard.NoteArchive:input_type -> branchyard.v1.ArchiveNote
+	102, // 119: branchyard.v1.Branchyard.ReadArchiveLog:input_type -> branchyard.v1.ArchiveLogRequest
+	103, // 120: branchyard.v1.Branchyard.ReadArchivePage:input_type -> branchyard.v1.ArchivePageRequest
+	1,   // 121: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	76,  // 122: branchyard.v1.Branchyard.VerifySince:input_type -> branchyard.v1.VerifySinceRequest
+	2,   // 123: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,   // 124: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,   // 125: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,   // 126: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11,  // 127: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13,  // 128: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,   // 129: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11,  // 130: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	27,  // 131: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,   // 132: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	104, // 133: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	105, // 134: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	106, // 135: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	105, // 136: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21,  // 137: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21,  // 138: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21,  // 139: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21,  // 140: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	21,  // 141: branchyard.v1.Branchyard.Extend:output_type -> branchyard.v1.BranchReply
+	28,  // 142: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	29,  // 143: branchyard.v1.Branchyard.GetHistory:output_type -> branchyard.v1.History
+	32,  // 144: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	33,  // 145: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	35,  // 146: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	40,  // 147: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	44,  // 148: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	44,  // 149: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	47,  // 150: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	49,  // 151: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	52,  // 152: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	53,  // 153: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	54,  // 154: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	55,  // 155: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	56,  // 156: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	57,  // 157: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	58,  // 158: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	60,  // 159: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	107, // 160: branchyard.v1.Branchyard.ListImages:output_type -> branchyard.v1.ImageList
+	68,  // 161: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	73,  // 162: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	81,  // 163: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	84,  // 164: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	65,  // 165: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,   // 166: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,   // 167: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,   // 168: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	108, // 169: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	1,   // 170: branchyard.v1.Branchyard.PutImagePart:output_type -> branchyard.v1.Empty
+	95,  // 171: branchyard.v1.Branchyard.GetImagePart:output_type -> branchyard.v1.ImagePart
+	96,  // 172: branchyard.v1.Branchyard.AddImage:output_type -> branchyard.v1.Image
+	1,   // 173: branchyard.v1.Branchyard.RemoveImage:output_type -> branchyard.v1.Empty
+	85,  // 174: branchyard.v1.Branchyard.GetImageManifest:output_type -> branchyard.v1.ImageManifest
+	97,  // 175: branchyard.v1.Branchyard.HoldHistory:output_type -> branchyard.v1.HeldHistory
+	109, // 176: branchyard.v1.Branchyard.BackUpQueue:output_type -> branchyard.v1.QueuePart
+	1,   // 177: branchyard.v1.Branchyard.RestoreQueue:output_type -> branchyard.v1.Empty
+	100, // 178: branchyard.v1.Branchyard.BackUpSnapshots:output_type -> branchyard.v1.SnapshotPart
+	1,   // 179: branchyard.v1.Branchyard.RestoreSnapshot:output_type -> branchyard.v1.Empty
+	110, // 180: branchyard.v1.Branchyard.NoteArchive:output_type -> branchyard.v1.ArchiveRecords
+	110, // 181: branchyard.v1.Branchyard.ReadArchiveLog:output_type -> branchyard.v1.ArchiveRecords
+	110, // 182: branchyard.v1.Branchyard.ReadArchivePage:output_type -> branchyard.v1.ArchiveRecords
+	77,  // 183: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	77,  // 184: branchyard.v1.Branchyard.VerifySince:output_type -> branchyard.v1.VerifyReport
+	123, // [123:185] is the sub-list for method output_type
+	61,  // [61:123] is the sub-list for method input_type
 	61,  // [61:61] is the sub-list for extension type_name
 	61,  // [61:61] is the sub-list for extension extendee
 	0,   // [0:61] is the sub-list for field type_name
@@ -6684,7 +6679,6 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_archive_proto_init()
 	file_branchyard_v1_backup_proto_init()
 	file_branchyard_v1_campaign_proto_init()
-	file_branchyard_v1_export_proto_init()
 	file_branchyard_v1_image_proto_init()
 	file_branchyard_v1_retention_proto_init()
 	file_branchyard_v1_run_proto_init()

@@ -87,8 +87,6 @@ const (
 	BranchyardReadProcedure = "/branchyard.v1.Branchyard/Read"
 	// BranchyardExportProcedure is the fully-qualified name of the Branchyard's Export RPC.
 	BranchyardExportProcedure = "/branchyard.v1.Branchyard/Export"
-	// BranchyardExportsProcedure is the fully-qualified name of the Branchyard's Exports RPC.
-	BranchyardExportsProcedure = "/branchyard.v1.Branchyard/Exports"
 	// BranchyardImportProcedure is the fully-qualified name of the Branchyard's Import RPC.
 	BranchyardImportProcedure = "/branchyard.v1.Branchyard/Import"
 	// BranchyardLogProcedure is the fully-qualified name of the Branchyard's Log RPC.
@@ -211,7 +209,6 @@ type BranchyardClient interface {
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
 	Read(context.Context, *api.PathRequest) (*api.File, error)
 	Export(context.Context, *api.ExportRequest) (*connect.ServerStreamForClient[api.FileBatch], error)
-	Exports(context.Context, *api.ExportsRequest) (*api.ExportList, error)
 	// Import lands any number of files as one commit. The first message carries the header.
 	Import(context.Context) (*connect.ClientStreamForClientSimple[api.ImportRequest, api.ImportResult], error)
 	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
@@ -414,12 +411,6 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+BranchyardExportProcedure,
 			connect.WithSchema(branchyardMethods.ByName("Export")),
-			connect.WithClientOptions(opts...),
-		),
-		exports: connect.NewClient[api.ExportsRequest, api.ExportList](
-			httpClient,
-			baseURL+BranchyardExportsProcedure,
-			connect.WithSchema(branchyardMethods.ByName("Exports")),
 			connect.WithClientOptions(opts...),
 		),
 		_import: connect.NewClient[api.ImportRequest, api.ImportResult](
@@ -679,7 +670,6 @@ type branchyardClient struct {
 	list             *connect.Client[api.PathRequest, api.Listing]
 	read             *connect.Client[api.PathRequest, api.File]
 	export           *connect.Client[api.ExportRequest, api.FileBatch]
-	exports          *connect.Client[api.ExportsRequest, api.ExportList]
 	_import          *connect.Client[api.ImportRequest, api.ImportResult]
 	log              *connect.Client[api.LogRequest, api.CommitList]
 	watch            *connect.Client[api.WatchRequest, api.CommitList]
@@ -918,15 +908,6 @@ func (c *branchyardClient) Read(ctx context.Context, req *api.PathRequest) (*api
 // Export calls branchyard.v1.Branchyard.Export.
 func (c *branchyardClient) Export(ctx context.Context, req *api.ExportRequest) (*connect.ServerStreamForClient[api.FileBatch], error) {
 	return c.export.CallServerStream(ctx, connect.NewRequest(req))
-}
-
-// Exports calls branchyard.v1.Branchyard.Exports.
-func (c *branchyardClient) Exports(ctx context.Context, req *api.ExportsRequest) (*api.ExportList, error) {
-	response, err := c.exports.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
 }
 
 // Import calls branchyard.v1.Branchyard.Import.
@@ -1265,7 +1246,6 @@ type BranchyardHandler interface {
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
 	Read(context.Context, *api.PathRequest) (*api.File, error)
 	Export(context.Context, *api.ExportRequest, *connect.ServerStream[api.FileBatch]) error
-	Exports(context.Context, *api.ExportsRequest) (*api.ExportList, error)
 	// Import lands any number of files as one commit. The first message carries the header.
 	Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error)
 	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
@@ -1464,12 +1444,6 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardExportProcedure,
 		svc.Export,
 		connect.WithSchema(branchyardMethods.ByName("Export")),
-		connect.WithHandlerOptions(opts...),
-	)
-	branchyardExportsHandler := connect.NewUnaryHandlerSimple(
-		BranchyardExportsProcedure,
-		svc.Exports,
-		connect.WithSchema(branchyardMethods.ByName("Exports")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardImportHandler := connect.NewClientStreamHandlerSimple(
@@ -1750,8 +1724,6 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardReadHandler.ServeHTTP(w, r)
 		case BranchyardExportProcedure:
 			branchyardExportHandler.ServeHTTP(w, r)
-		case BranchyardExportsProcedure:
-			branchyardExportsHandler.ServeHTTP(w, r)
 		case BranchyardImportProcedure:
 			branchyardImportHandler.ServeHTTP(w, r)
 		case BranchyardLogProcedure:
@@ -1931,10 +1903,6 @@ func (UnimplementedBranchyardHandler) Read(context.Context, *api.PathRequest) (*
 
 func (UnimplementedBranchyardHandler) Export(context.Context, *api.ExportRequest, *connect.ServerStream[api.FileBatch]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Export is not implemented"))
-}
-
-func (UnimplementedBranchyardHandler) Exports(context.Context, *api.ExportsRequest) (*api.ExportList, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Exports is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error) {

@@ -276,7 +276,7 @@ func (f *follower) writeSegment(ctx context.Context) (behind bool, err error) {
 
 // settingsOf returns what can change without any run ending.
 func settingsOf(at *pb.ArchivePosition) *pb.LedgerSnapshot {
-	return &pb.LedgerSnapshot{Config: at.Ledger.Config, Exports: at.Ledger.Exports, HadSecrets: at.Ledger.HadSecrets}
+	return &pb.LedgerSnapshot{Config: at.Ledger.Config, HadSecrets: at.Ledger.HadSecrets}
 }
 
 // confirm tells the bucket how far a restore must get, and only then the cluster.

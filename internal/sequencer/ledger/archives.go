@@ -96,7 +96,7 @@ func (s *State) bequest() *pb.LedgerSnapshot {
 	config := shallowCopy(s.config)
 	config.Nodes, config.Trust, config.JoinKeys, config.Tenants = nil, nil, nil, nil
 	config.Shards = NewState(len(config.Shards)).config.Shards
-	left := &pb.LedgerSnapshot{Head: s.head, NextSerial: s.runs.nextSerial, Marks: s.marks, Config: config, Exports: s.exports, Totals: s.totals()}
+	left := &pb.LedgerSnapshot{Head: s.head, NextSerial: s.runs.nextSerial, Marks: s.marks, Config: config, Totals: s.totals()}
 	for _, tenant := range s.config.Tenants {
 		tenant = tenant.CloneVT()
 		if secrets.Strip(tenant) {

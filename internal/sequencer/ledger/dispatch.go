@@ -38,8 +38,6 @@ func (l *Leader) decide(c *call) {
 		l.answer(c, l.configure(kind.Configure))
 	case *pb.Request_Archive:
 		l.answer(c, l.archive(kind.Archive))
-	case *pb.Request_Exports:
-		l.answer(c, l.exports(c.request.Tenant, kind.Exports))
 	default:
 		l.answer(c, invalid(errors.New("the request has no call that this sequencer knows")))
 	}

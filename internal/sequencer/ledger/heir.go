@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/workspace/cost"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -85,7 +83,6 @@ func (h *Heir) State(at *pb.ArchivePosition, horizon uint64) *State {
 	s.setConfig(config)
 	s.index, s.dataIndex, s.newest = at.Index, at.Index, &pb.Commit{Hash: at.Hash}
 	s.runs.nextSerial = max(s.runs.nextSerial, last.NextSerial)
-	s.exports = slices.DeleteFunc(slices.Clone(last.Exports), func(e *pb.NotedExport) bool { return e.Version >= s.head })
 	marks := s.marks
 	marks.Archives, marks.OldestPin, marks.Horizon = nil, nil, horizon
 	marks.ForgottenVersion, marks.OldestFork, marks.ForgottenIndex, marks.DurableIndex = s.head, s.head, at.Index, 0

@@ -130,7 +130,6 @@ type Record struct {
 	//	*Record_Fenced
 	//	*Record_Orphaned
 	//	*Record_Restarted
-	//	*Record_Exported
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -281,15 +280,6 @@ func (x *Record) GetRestarted() *Restarted {
 	return nil
 }
 
-func (x *Record) GetExported() *NotedExport {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_Exported); ok {
-			return x.Exported
-		}
-	}
-	return nil
-}
-
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -342,10 +332,6 @@ type Record_Restarted struct {
 	Restarted *Restarted `protobuf:"bytes,51,opt,name=restarted,proto3,oneof"`
 }
 
-type Record_Exported struct {
-	Exported *NotedExport `protobuf:"bytes,60,opt,name=exported,proto3,oneof"`
-}
-
 func (*Record_End) isRecord_Kind() {}
 
 func (*Record_Chunk) isRecord_Kind() {}
@@ -369,8 +355,6 @@ func (*Record_Fenced) isRecord_Kind() {}
 func (*Record_Orphaned) isRecord_Kind() {}
 
 func (*Record_Restarted) isRecord_Kind() {}
-
-func (*Record_Exported) isRecord_Kind() {}
 
 // Accepted puts a run in the run table. Its first attempt forks at the head.
 type Accepted struct {
@@ -1679,76 +1663,6 @@ func (x *Fenced) GetIndex() uint64 {
 	return 0
 }
 
-// NotedExport says that a directory was exported to a folder. It is logged only once the upgrade from release 0.5 is complete.
-type NotedExport struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// Its Tree key.
-	Dir           uint64 `protobuf:"fixed64,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	UnixNs        int64  `protobuf:"varint,4,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NotedExport) Reset() {
-	*x = NotedExport{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NotedExport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NotedExport) ProtoMessage() {}
-
-func (x *NotedExport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NotedExport.ProtoReflect.Descriptor instead.
-func (*NotedExport) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *NotedExport) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *NotedExport) GetDir() uint64 {
-	if x != nil {
-		return x.Dir
-	}
-	return 0
-}
-
-func (x *NotedExport) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *NotedExport) GetUnixNs() int64 {
-	if x != nil {
-		return x.UnixNs
-	}
-	return 0
-}
-
 // LedgerSnapshot is the first part of a snapshot of the sequencer's state. Its large tables follow it.
 type LedgerSnapshot struct {
 	state      protoimpl.MessageState         `protogen:"open.v1"`
@@ -1761,9 +1675,8 @@ type LedgerSnapshot struct {
 	Config     *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
 	Totals     []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
 	// The names of removed nodes. Release 0.3 has them only here, and not in the configuration.
-	Removed []string       `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
-	Fenced  []*Fenced      `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
-	Exports []*NotedExport `protobuf:"bytes,60,rep,name=exports,proto3" json:"exports,omitempty"`
+	Removed []string  `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
+	Fenced  []*Fenced `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
 	// That of the last batch.
 	Stamp uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Only in an archive: the tenants whose secrets were left out.
@@ -1776,7 +1689,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1701,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1714,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerSnapshot) GetIndex() uint64 {
@@ -1874,13 +1787,6 @@ func (x *LedgerSnapshot) GetFenced() []*Fenced {
 	return nil
 }
 
-func (x *LedgerSnapshot) GetExports() []*NotedExport {
-	if x != nil {
-		return x.Exports
-	}
-	return nil
-}
-
 func (x *LedgerSnapshot) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
@@ -1920,7 +1826,7 @@ type RunSnapshot struct {
 
 func (x *RunSnapshot) Reset() {
 	*x = RunSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1838,7 @@ func (x *RunSnapshot) String() string {
 func (*RunSnapshot) ProtoMessage() {}
 
 func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +1851,7 @@ func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSnapshot.ProtoReflect.Descriptor instead.
 func (*RunSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunSnapshot) GetAccepted() *Accepted {
@@ -2032,7 +1938,7 @@ type ChunkSummary struct {
 
 func (x *ChunkSummary) Reset() {
 	*x = ChunkSummary{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +1950,7 @@ func (x *ChunkSummary) String() string {
 func (*ChunkSummary) ProtoMessage() {}
 
 func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +1963,7 @@ func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
 func (*ChunkSummary) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChunkSummary) GetHead() uint64 {
@@ -2133,7 +2039,7 @@ type Timeline_Mark struct {
 
 func (x *Timeline_Mark) Reset() {
 	*x = Timeline_Mark{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2051,7 @@ func (x *Timeline_Mark) String() string {
 func (*Timeline_Mark) ProtoMessage() {}
 
 func (x *Timeline_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2094,7 @@ type LedgerSnapshot_TenantTotals struct {
 
 func (x *LedgerSnapshot_TenantTotals) Reset() {
 	*x = LedgerSnapshot_TenantTotals{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2106,7 @@ func (x *LedgerSnapshot_TenantTotals) String() string {
 func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
 
 func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2119,7 @@ func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_TenantTotals.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_TenantTotals) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17, 0}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *LedgerSnapshot_TenantTotals) GetTenant() string {
@@ -2262,7 +2168,7 @@ type LedgerSnapshot_Charge struct {
 
 func (x *LedgerSnapshot_Charge) Reset() {
 	*x = LedgerSnapshot_Charge{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2180,7 @@ func (x *LedgerSnapshot_Charge) String() string {
 func (*LedgerSnapshot_Charge) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2193,7 @@ func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Charge.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Charge) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17, 1}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *LedgerSnapshot_Charge) GetHead() uint64 {
@@ -2315,7 +2221,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x12oldest_live_serial\x18\x03 \x01(\x04R\x10oldestLiveSerial\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x14\n" +
 	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\x12%\n" +
-	"\x0eprevious_stamp\x18\x06 \x01(\x06R\rpreviousStamp\"\xef\x05\n" +
+	"\x0eprevious_stamp\x18\x06 \x01(\x06R\rpreviousStamp\"\xb0\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.branchyard.cluster.EndH\x00R\x03end\x121\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x19.branchyard.cluster.ChunkH\x00R\x05chunk\x12:\n" +
@@ -2328,8 +2234,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\freconfigured\x18\t \x01(\v2 .branchyard.cluster.ReconfiguredH\x00R\freconfigured\x124\n" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
-	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestarted\x12=\n" +
-	"\bexported\x18< \x01(\v2\x1f.branchyard.cluster.NotedExportH\x00R\bexportedB\x06\n" +
+	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
 	"\x04kind\"\xb5\x06\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
@@ -2463,12 +2368,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06Fenced\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"j\n" +
-	"\vNotedExport\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x06R\x03dir\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
-	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\"\xb9\x06\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xfe\x05\n" +
 	"\x0eLedgerSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -2482,8 +2382,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12\x18\n" +
 	"\aremoved\x18\n" +
 	" \x03(\tR\aremoved\x122\n" +
-	"\x06fenced\x18\x1e \x03(\v2\x1a.branchyard.cluster.FencedR\x06fenced\x129\n" +
-	"\aexports\x18< \x03(\v2\x1f.branchyard.cluster.NotedExportR\aexports\x12\x14\n" +
+	"\x06fenced\x18\x1e \x03(\v2\x1a.branchyard.cluster.FencedR\x06fenced\x12\x14\n" +
 	"\x05stamp\x18\v \x01(\x06R\x05stamp\x12 \n" +
 	"\vhad_secrets\x18\xdc\x01 \x03(\tR\n" +
 	"hadSecrets\x12N\n" +
@@ -2532,7 +2431,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -2550,29 +2449,28 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*KeptFork)(nil),                    // 13: branchyard.cluster.KeptFork
 	(*Reconfigured)(nil),                // 14: branchyard.cluster.Reconfigured
 	(*Fenced)(nil),                      // 15: branchyard.cluster.Fenced
-	(*NotedExport)(nil),                 // 16: branchyard.cluster.NotedExport
-	(*LedgerSnapshot)(nil),              // 17: branchyard.cluster.LedgerSnapshot
-	(*RunSnapshot)(nil),                 // 18: branchyard.cluster.RunSnapshot
-	(*ChunkSummary)(nil),                // 19: branchyard.cluster.ChunkSummary
-	(*Timeline_Mark)(nil),               // 20: branchyard.cluster.Timeline.Mark
-	nil,                                 // 21: branchyard.cluster.Reconfigured.CommittedBytesEntry
-	(*LedgerSnapshot_TenantTotals)(nil), // 22: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Charge)(nil),       // 23: branchyard.cluster.LedgerSnapshot.Charge
-	(*End)(nil),                         // 24: branchyard.cluster.End
-	(*Chunk)(nil),                       // 25: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 26: branchyard.v1.Conflict
-	(*QueueHold)(nil),                   // 27: branchyard.cluster.QueueHold
-	(*api.Tenant)(nil),                  // 28: branchyard.v1.Tenant
-	(*api.Image)(nil),                   // 29: branchyard.v1.Image
-	(*Node)(nil),                        // 30: branchyard.cluster.Node
-	(*Shard)(nil),                       // 31: branchyard.cluster.Shard
-	(*api.TrustChange)(nil),             // 32: branchyard.v1.TrustChange
-	(*Config)(nil),                      // 33: branchyard.cluster.Config
+	(*LedgerSnapshot)(nil),              // 16: branchyard.cluster.LedgerSnapshot
+	(*RunSnapshot)(nil),                 // 17: branchyard.cluster.RunSnapshot
+	(*ChunkSummary)(nil),                // 18: branchyard.cluster.ChunkSummary
+	(*Timeline_Mark)(nil),               // 19: branchyard.cluster.Timeline.Mark
+	nil,                                 // 20: branchyard.cluster.Reconfigured.CommittedBytesEntry
+	(*LedgerSnapshot_TenantTotals)(nil), // 21: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Charge)(nil),       // 22: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 23: branchyard.cluster.End
+	(*Chunk)(nil),                       // 24: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 25: branchyard.v1.Conflict
+	(*QueueHold)(nil),                   // 26: branchyard.cluster.QueueHold
+	(*api.Tenant)(nil),                  // 27: branchyard.v1.Tenant
+	(*api.Image)(nil),                   // 28: branchyard.v1.Image
+	(*Node)(nil),                        // 29: branchyard.cluster.Node
+	(*Shard)(nil),                       // 30: branchyard.cluster.Shard
+	(*api.TrustChange)(nil),             // 31: branchyard.v1.TrustChange
+	(*Config)(nil),                      // 32: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	24, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	25, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	23, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	24, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	5,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	6,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
@@ -2583,41 +2481,39 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	15, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
 	3,  // 11: branchyard.cluster.Record.orphaned:type_name -> branchyard.cluster.Orphaned
 	4,  // 12: branchyard.cluster.Record.restarted:type_name -> branchyard.cluster.Restarted
-	16, // 13: branchyard.cluster.Record.exported:type_name -> branchyard.cluster.NotedExport
-	2,  // 14: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
-	26, // 15: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	2,  // 16: branchyard.cluster.Held.amended:type_name -> branchyard.cluster.Accepted
-	13, // 17: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
-	27, // 18: branchyard.cluster.Marks.queue_holds:type_name -> branchyard.cluster.QueueHold
-	11, // 19: branchyard.cluster.Marks.archives:type_name -> branchyard.cluster.ArchiveMark
-	10, // 20: branchyard.cluster.Marks.timeline:type_name -> branchyard.cluster.Timeline
-	20, // 21: branchyard.cluster.Timeline.marks:type_name -> branchyard.cluster.Timeline.Mark
-	28, // 22: branchyard.cluster.EarlierSetting.tenant:type_name -> branchyard.v1.Tenant
-	29, // 23: branchyard.cluster.EarlierSetting.image:type_name -> branchyard.v1.Image
-	30, // 24: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	31, // 25: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	28, // 26: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	32, // 27: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
-	29, // 28: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
-	21, // 29: branchyard.cluster.Reconfigured.committed_bytes:type_name -> branchyard.cluster.Reconfigured.CommittedBytesEntry
-	9,  // 30: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	33, // 31: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	22, // 32: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	15, // 33: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	16, // 34: branchyard.cluster.LedgerSnapshot.exports:type_name -> branchyard.cluster.NotedExport
-	12, // 35: branchyard.cluster.LedgerSnapshot.earlier_settings:type_name -> branchyard.cluster.EarlierSetting
-	2,  // 36: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 37: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	26, // 38: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 39: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 40: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	19, // 41: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	23, // 42: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	2,  // 13: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
+	25, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	2,  // 15: branchyard.cluster.Held.amended:type_name -> branchyard.cluster.Accepted
+	13, // 16: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
+	26, // 17: branchyard.cluster.Marks.queue_holds:type_name -> branchyard.cluster.QueueHold
+	11, // 18: branchyard.cluster.Marks.archives:type_name -> branchyard.cluster.ArchiveMark
+	10, // 19: branchyard.cluster.Marks.timeline:type_name -> branchyard.cluster.Timeline
+	19, // 20: branchyard.cluster.Timeline.marks:type_name -> branchyard.cluster.Timeline.Mark
+	27, // 21: branchyard.cluster.EarlierSetting.tenant:type_name -> branchyard.v1.Tenant
+	28, // 22: branchyard.cluster.EarlierSetting.image:type_name -> branchyard.v1.Image
+	29, // 23: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	30, // 24: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	27, // 25: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	31, // 26: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
+	28, // 27: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
+	20, // 28: branchyard.cluster.Reconfigured.committed_bytes:type_name -> branchyard.cluster.Reconfigured.CommittedBytesEntry
+	9,  // 29: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	32, // 30: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	21, // 31: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	15, // 32: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	12, // 33: branchyard.cluster.LedgerSnapshot.earlier_settings:type_name -> branchyard.cluster.EarlierSetting
+	2,  // 34: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 35: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	25, // 36: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 37: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 38: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	18, // 39: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	22, // 40: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -2640,7 +2536,6 @@ func file_branchyard_cluster_log_proto_init() {
 		(*Record_Fenced)(nil),
 		(*Record_Orphaned)(nil),
 		(*Record_Restarted)(nil),
-		(*Record_Exported)(nil),
 	}
 	file_branchyard_cluster_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_branchyard_cluster_log_proto_msgTypes[9].OneofWrappers = []any{}
@@ -2652,7 +2547,7 @@ func file_branchyard_cluster_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -290,7 +290,6 @@ type Request struct {
 	//	*Request_Inspect
 	//	*Request_Configure
 	//	*Request_Recall
-	//	*Request_Exports
 	//	*Request_Archive
 	//	*Request_AwaitLoss
 	//	*Request_GetChanges
@@ -490,15 +489,6 @@ func (x *Request) GetRecall() *Recall {
 	return nil
 }
 
-func (x *Request) GetExports() *api.ExportsRequest {
-	if x != nil {
-		if x, ok := x.Call.(*Request_Exports); ok {
-			return x.Exports
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetArchive() *api.ArchiveNote {
 	if x != nil {
 		if x, ok := x.Call.(*Request_Archive); ok {
@@ -586,10 +576,6 @@ type Request_Recall struct {
 	Recall *Recall `protobuf:"bytes,16,opt,name=recall,proto3,oneof"`
 }
 
-type Request_Exports struct {
-	Exports *api.ExportsRequest `protobuf:"bytes,300,opt,name=exports,proto3,oneof"`
-}
-
 type Request_Archive struct {
 	// With no URL, it only asks.
 	Archive *api.ArchiveNote `protobuf:"bytes,220,opt,name=archive,proto3,oneof"`
@@ -630,8 +616,6 @@ func (*Request_Inspect) isRequest_Call() {}
 func (*Request_Configure) isRequest_Call() {}
 
 func (*Request_Recall) isRequest_Call() {}
-
-func (*Request_Exports) isRequest_Call() {}
 
 func (*Request_Archive) isRequest_Call() {}
 
@@ -819,9 +803,8 @@ type Response struct {
 	// The serials of the live runs in rising order, and then the next to be given out.
 	LiveSerials []uint64 `protobuf:"varint,250,rep,packed,name=live_serials,json=liveSerials,proto3" json:"live_serials,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
-	Challenge uint64          `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Changes   []*Changes      `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
-	Exports   []*api.Exported `protobuf:"bytes,300,rep,name=exports,proto3" json:"exports,omitempty"`
+	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Changes   []*Changes `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
 	// With SEARCH_AGAIN: the pause that was asked for has begun.
 	Pause bool `protobuf:"varint,50,opt,name=pause,proto3" json:"pause,omitempty"`
 	// Heartbeat, with FENCED: the incarnation that has the name.
@@ -1037,13 +1020,6 @@ func (x *Response) GetChallenge() uint64 {
 func (x *Response) GetChanges() []*Changes {
 	if x != nil {
 		return x.Changes
-	}
-	return nil
-}
-
-func (x *Response) GetExports() []*api.Exported {
-	if x != nil {
-		return x.Exports
 	}
 	return nil
 }
@@ -4181,7 +4157,7 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1cbranchyard/cluster/log.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1bbranchyard/v1/archive.proto\x1a\x1abranchyard/v1/export.proto\x1a\x19branchyard/v1/image.proto\x1a\x1dbranchyard/v1/retention.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xb1\t\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1cbranchyard/cluster/log.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1bbranchyard/v1/archive.proto\x1a\x19branchyard/v1/image.proto\x1a\x1dbranchyard/v1/retention.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xf5\b\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
@@ -4201,8 +4177,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x04kill\x18\r \x01(\v2\x18.branchyard.cluster.KillH\x00R\x04kill\x127\n" +
 	"\ainspect\x18\x0e \x01(\v2\x1b.branchyard.cluster.InspectH\x00R\ainspect\x12=\n" +
 	"\tconfigure\x18\x0f \x01(\v2\x1d.branchyard.cluster.ConfigureH\x00R\tconfigure\x124\n" +
-	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recall\x12:\n" +
-	"\aexports\x18\xac\x02 \x01(\v2\x1d.branchyard.v1.ExportsRequestH\x00R\aexports\x127\n" +
+	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recall\x127\n" +
 	"\aarchive\x18\xdc\x01 \x01(\v2\x1a.branchyard.v1.ArchiveNoteH\x00R\aarchive\x12>\n" +
 	"\n" +
 	"await_loss\x182 \x01(\v2\x1d.branchyard.cluster.AwaitLossH\x00R\tawaitLoss\x12A\n" +
@@ -4218,7 +4193,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xec\f\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xb8\f\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -4247,8 +4222,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\ahorizon\x18\\ \x01(\x04R\ahorizon\x12\"\n" +
 	"\flive_serials\x18\xfa\x01 \x03(\x04R\vliveSerials\x12\x1c\n" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
-	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x122\n" +
-	"\aexports\x18\xac\x02 \x03(\v2\x17.branchyard.v1.ExportedR\aexports\x12\x14\n" +
+	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x14\n" +
 	"\x05pause\x182 \x01(\bR\x05pause\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12<\n" +
 	"\tworkloads\x18\xaa\x01 \x01(\v2\x1d.branchyard.cluster.WorkloadsR\tworkloads\x12\x1e\n" +
@@ -4602,71 +4576,69 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
-	(Response_Status)(0),       // 0: branchyard.cluster.Response.Status
-	(Turn_Step)(0),             // 1: branchyard.cluster.Turn.Step
-	(Turn_Early)(0),            // 2: branchyard.cluster.Turn.Early
-	(*Request)(nil),            // 3: branchyard.cluster.Request
-	(*Attempt)(nil),            // 4: branchyard.cluster.Attempt
-	(*Fence)(nil),              // 5: branchyard.cluster.Fence
-	(*Response)(nil),           // 6: branchyard.cluster.Response
-	(*Workloads)(nil),          // 7: branchyard.cluster.Workloads
-	(*Start)(nil),              // 8: branchyard.cluster.Start
-	(*Stale)(nil),              // 9: branchyard.cluster.Stale
-	(*Refusal)(nil),            // 10: branchyard.cluster.Refusal
-	(*Accept)(nil),             // 11: branchyard.cluster.Accept
-	(*Footprint)(nil),          // 12: branchyard.cluster.Footprint
-	(*Check)(nil),              // 13: branchyard.cluster.Check
-	(*Turn)(nil),               // 14: branchyard.cluster.Turn
-	(*Cargo)(nil),              // 15: branchyard.cluster.Cargo
-	(*Ahead)(nil),              // 16: branchyard.cluster.Ahead
-	(*SharedCheck)(nil),        // 17: branchyard.cluster.SharedCheck
-	(*Amend)(nil),              // 18: branchyard.cluster.Amend
-	(*Move)(nil),               // 19: branchyard.cluster.Move
-	(*MoveOffer)(nil),          // 20: branchyard.cluster.MoveOffer
-	(*Reserve)(nil),            // 21: branchyard.cluster.Reserve
-	(*StageProof)(nil),         // 22: branchyard.cluster.StageProof
-	(*Submit)(nil),             // 23: branchyard.cluster.Submit
-	(*CheckedUnder)(nil),       // 24: branchyard.cluster.CheckedUnder
-	(*Permit)(nil),             // 25: branchyard.cluster.Permit
-	(*Retry)(nil),              // 26: branchyard.cluster.Retry
-	(*Finish)(nil),             // 27: branchyard.cluster.Finish
-	(*AddChunk)(nil),           // 28: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),          // 29: branchyard.cluster.Heartbeat
-	(*Demand)(nil),             // 30: branchyard.cluster.Demand
-	(*ShardProgress)(nil),      // 31: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),          // 32: branchyard.cluster.TenantUse
-	(*GetHead)(nil),            // 33: branchyard.cluster.GetHead
-	(*GetRun)(nil),             // 34: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),          // 35: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),             // 36: branchyard.cluster.Recall
-	(*Kill)(nil),               // 37: branchyard.cluster.Kill
-	(*Inspect)(nil),            // 38: branchyard.cluster.Inspect
-	(*Configure)(nil),          // 39: branchyard.cluster.Configure
-	nil,                        // 40: branchyard.cluster.Heartbeat.SilencesEntry
-	nil,                        // 41: branchyard.cluster.Configure.CommittedBytesEntry
-	(*api.ExportsRequest)(nil), // 42: branchyard.v1.ExportsRequest
-	(*api.ArchiveNote)(nil),    // 43: branchyard.v1.ArchiveNote
-	(*GetChanges)(nil),         // 44: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),        // 45: branchyard.v1.Receipt
-	(*Config)(nil),             // 46: branchyard.cluster.Config
-	(*api.LiveRun)(nil),        // 47: branchyard.v1.LiveRun
-	(*api.Reservation)(nil),    // 48: branchyard.v1.Reservation
-	(*Changes)(nil),            // 49: branchyard.cluster.Changes
-	(*api.Exported)(nil),       // 50: branchyard.v1.Exported
-	(*LedgerSnapshot)(nil),     // 51: branchyard.cluster.LedgerSnapshot
-	(*ArchiveMark)(nil),        // 52: branchyard.cluster.ArchiveMark
-	(*Entry)(nil),              // 53: branchyard.cluster.Entry
-	(*Mutation)(nil),           // 54: branchyard.cluster.Mutation
-	(*Search)(nil),             // 55: branchyard.cluster.Search
-	(*Searched)(nil),           // 56: branchyard.cluster.Searched
-	(*Commit)(nil),             // 57: branchyard.cluster.Commit
-	(*Body)(nil),               // 58: branchyard.cluster.Body
-	(*api.Conflict)(nil),       // 59: branchyard.v1.Conflict
-	(*Node)(nil),               // 60: branchyard.cluster.Node
-	(*api.Warning)(nil),        // 61: branchyard.v1.Warning
-	(*api.Tenant)(nil),         // 62: branchyard.v1.Tenant
-	(*api.TrustChange)(nil),    // 63: branchyard.v1.TrustChange
-	(*api.Image)(nil),          // 64: branchyard.v1.Image
+	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
+	(Turn_Step)(0),          // 1: branchyard.cluster.Turn.Step
+	(Turn_Early)(0),         // 2: branchyard.cluster.Turn.Early
+	(*Request)(nil),         // 3: branchyard.cluster.Request
+	(*Attempt)(nil),         // 4: branchyard.cluster.Attempt
+	(*Fence)(nil),           // 5: branchyard.cluster.Fence
+	(*Response)(nil),        // 6: branchyard.cluster.Response
+	(*Workloads)(nil),       // 7: branchyard.cluster.Workloads
+	(*Start)(nil),           // 8: branchyard.cluster.Start
+	(*Stale)(nil),           // 9: branchyard.cluster.Stale
+	(*Refusal)(nil),         // 10: branchyard.cluster.Refusal
+	(*Accept)(nil),          // 11: branchyard.cluster.Accept
+	(*Footprint)(nil),       // 12: branchyard.cluster.Footprint
+	(*Check)(nil),           // 13: branchyard.cluster.Check
+	(*Turn)(nil),            // 14: branchyard.cluster.Turn
+	(*Cargo)(nil),           // 15: branchyard.cluster.Cargo
+	(*Ahead)(nil),           // 16: branchyard.cluster.Ahead
+	(*SharedCheck)(nil),     // 17: branchyard.cluster.SharedCheck
+	(*Amend)(nil),           // 18: branchyard.cluster.Amend
+	(*Move)(nil),            // 19: branchyard.cluster.Move
+	(*MoveOffer)(nil),       // 20: branchyard.cluster.MoveOffer
+	(*Reserve)(nil),         // 21: branchyard.cluster.Reserve
+	(*StageProof)(nil),      // 22: branchyard.cluster.StageProof
+	(*Submit)(nil),          // 23: branchyard.cluster.Submit
+	(*CheckedUnder)(nil),    // 24: branchyard.cluster.CheckedUnder
+	(*Permit)(nil),          // 25: branchyard.cluster.Permit
+	(*Retry)(nil),           // 26: branchyard.cluster.Retry
+	(*Finish)(nil),          // 27: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 28: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 29: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 30: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 31: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 32: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 33: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 34: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 35: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 36: branchyard.cluster.Recall
+	(*Kill)(nil),            // 37: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 38: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 39: branchyard.cluster.Configure
+	nil,                     // 40: branchyard.cluster.Heartbeat.SilencesEntry
+	nil,                     // 41: branchyard.cluster.Configure.CommittedBytesEntry
+	(*api.ArchiveNote)(nil), // 42: branchyard.v1.ArchiveNote
+	(*GetChanges)(nil),      // 43: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 44: branchyard.v1.Receipt
+	(*Config)(nil),          // 45: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 46: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 47: branchyard.v1.Reservation
+	(*Changes)(nil),         // 48: branchyard.cluster.Changes
+	(*LedgerSnapshot)(nil),  // 49: branchyard.cluster.LedgerSnapshot
+	(*ArchiveMark)(nil),     // 50: branchyard.cluster.ArchiveMark
+	(*Entry)(nil),           // 51: branchyard.cluster.Entry
+	(*Mutation)(nil),        // 52: branchyard.cluster.Mutation
+	(*Search)(nil),          // 53: branchyard.cluster.Search
+	(*Searched)(nil),        // 54: branchyard.cluster.Searched
+	(*Commit)(nil),          // 55: branchyard.cluster.Commit
+	(*Body)(nil),            // 56: branchyard.cluster.Body
+	(*api.Conflict)(nil),    // 57: branchyard.v1.Conflict
+	(*Node)(nil),            // 58: branchyard.cluster.Node
+	(*api.Warning)(nil),     // 59: branchyard.v1.Warning
+	(*api.Tenant)(nil),      // 60: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 61: branchyard.v1.TrustChange
+	(*api.Image)(nil),       // 62: branchyard.v1.Image
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	4,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -4685,80 +4657,78 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	38, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
 	39, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
 	36, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	42, // 16: branchyard.cluster.Request.exports:type_name -> branchyard.v1.ExportsRequest
-	43, // 17: branchyard.cluster.Request.archive:type_name -> branchyard.v1.ArchiveNote
-	35, // 18: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	44, // 19: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
-	0,  // 20: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	8,  // 21: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	9,  // 22: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	45, // 23: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	10, // 24: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	46, // 25: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	47, // 26: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	48, // 27: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	29, // 28: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	32, // 29: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	49, // 30: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	50, // 31: branchyard.cluster.Response.exports:type_name -> branchyard.v1.Exported
-	7,  // 32: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
-	16, // 33: branchyard.cluster.Response.ahead:type_name -> branchyard.cluster.Ahead
-	51, // 34: branchyard.cluster.Response.ledger:type_name -> branchyard.cluster.LedgerSnapshot
-	52, // 35: branchyard.cluster.Response.archives:type_name -> branchyard.cluster.ArchiveMark
-	53, // 36: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	45, // 37: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
-	19, // 38: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
-	5,  // 39: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
-	18, // 40: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
-	14, // 41: branchyard.cluster.Check.turn:type_name -> branchyard.cluster.Turn
-	1,  // 42: branchyard.cluster.Turn.step:type_name -> branchyard.cluster.Turn.Step
-	15, // 43: branchyard.cluster.Turn.cargo:type_name -> branchyard.cluster.Cargo
-	2,  // 44: branchyard.cluster.Turn.early:type_name -> branchyard.cluster.Turn.Early
-	23, // 45: branchyard.cluster.Turn.offer:type_name -> branchyard.cluster.Submit
-	54, // 46: branchyard.cluster.Cargo.mutations:type_name -> branchyard.cluster.Mutation
-	55, // 47: branchyard.cluster.Cargo.searches:type_name -> branchyard.cluster.Search
-	56, // 48: branchyard.cluster.Cargo.searched:type_name -> branchyard.cluster.Searched
-	15, // 49: branchyard.cluster.Ahead.cargoes:type_name -> branchyard.cluster.Cargo
-	15, // 50: branchyard.cluster.Ahead.own:type_name -> branchyard.cluster.Cargo
-	15, // 51: branchyard.cluster.Ahead.passengers:type_name -> branchyard.cluster.Cargo
-	15, // 52: branchyard.cluster.SharedCheck.passengers:type_name -> branchyard.cluster.Cargo
-	57, // 53: branchyard.cluster.SharedCheck.seen:type_name -> branchyard.cluster.Commit
-	56, // 54: branchyard.cluster.SharedCheck.searched:type_name -> branchyard.cluster.Searched
-	4,  // 55: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
-	20, // 56: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
-	12, // 57: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	57, // 58: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	45, // 59: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	58, // 60: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	22, // 61: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	56, // 62: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	25, // 63: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	24, // 64: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
-	17, // 65: branchyard.cluster.Submit.shared:type_name -> branchyard.cluster.SharedCheck
-	59, // 66: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	12, // 67: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	45, // 68: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	58, // 69: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	58, // 70: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	22, // 71: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	54, // 72: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	22, // 73: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	60, // 74: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	31, // 75: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	32, // 76: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	30, // 77: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	40, // 78: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
-	61, // 79: branchyard.cluster.Heartbeat.warnings:type_name -> branchyard.v1.Warning
-	62, // 80: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	62, // 81: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	41, // 82: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
-	63, // 83: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
-	64, // 84: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	42, // 16: branchyard.cluster.Request.archive:type_name -> branchyard.v1.ArchiveNote
+	35, // 17: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	43, // 18: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	0,  // 19: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
+	8,  // 20: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	9,  // 21: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	44, // 22: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	10, // 23: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	45, // 24: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	46, // 25: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	47, // 26: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	29, // 27: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	32, // 28: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	48, // 29: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	7,  // 30: branchyard.cluster.Response.workloads:type_name -> branchyard.cluster.Workloads
+	16, // 31: branchyard.cluster.Response.ahead:type_name -> branchyard.cluster.Ahead
+	49, // 32: branchyard.cluster.Response.ledger:type_name -> branchyard.cluster.LedgerSnapshot
+	50, // 33: branchyard.cluster.Response.archives:type_name -> branchyard.cluster.ArchiveMark
+	51, // 34: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	44, // 35: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	19, // 36: branchyard.cluster.Accept.move:type_name -> branchyard.cluster.Move
+	5,  // 37: branchyard.cluster.Accept.fence:type_name -> branchyard.cluster.Fence
+	18, // 38: branchyard.cluster.Check.amend:type_name -> branchyard.cluster.Amend
+	14, // 39: branchyard.cluster.Check.turn:type_name -> branchyard.cluster.Turn
+	1,  // 40: branchyard.cluster.Turn.step:type_name -> branchyard.cluster.Turn.Step
+	15, // 41: branchyard.cluster.Turn.cargo:type_name -> branchyard.cluster.Cargo
+	2,  // 42: branchyard.cluster.Turn.early:type_name -> branchyard.cluster.Turn.Early
+	23, // 43: branchyard.cluster.Turn.offer:type_name -> branchyard.cluster.Submit
+	52, // 44: branchyard.cluster.Cargo.mutations:type_name -> branchyard.cluster.Mutation
+	53, // 45: branchyard.cluster.Cargo.searches:type_name -> branchyard.cluster.Search
+	54, // 46: branchyard.cluster.Cargo.searched:type_name -> branchyard.cluster.Searched
+	15, // 47: branchyard.cluster.Ahead.cargoes:type_name -> branchyard.cluster.Cargo
+	15, // 48: branchyard.cluster.Ahead.own:type_name -> branchyard.cluster.Cargo
+	15, // 49: branchyard.cluster.Ahead.passengers:type_name -> branchyard.cluster.Cargo
+	15, // 50: branchyard.cluster.SharedCheck.passengers:type_name -> branchyard.cluster.Cargo
+	55, // 51: branchyard.cluster.SharedCheck.seen:type_name -> branchyard.cluster.Commit
+	54, // 52: branchyard.cluster.SharedCheck.searched:type_name -> branchyard.cluster.Searched
+	4,  // 53: branchyard.cluster.Move.attempt:type_name -> branchyard.cluster.Attempt
+	20, // 54: branchyard.cluster.Move.offer:type_name -> branchyard.cluster.MoveOffer
+	12, // 55: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	55, // 56: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	44, // 57: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	56, // 58: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	22, // 59: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	54, // 60: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	25, // 61: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	24, // 62: branchyard.cluster.Submit.checked_under:type_name -> branchyard.cluster.CheckedUnder
+	17, // 63: branchyard.cluster.Submit.shared:type_name -> branchyard.cluster.SharedCheck
+	57, // 64: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	12, // 65: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	44, // 66: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	56, // 67: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	56, // 68: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	22, // 69: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	52, // 70: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	22, // 71: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	58, // 72: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	31, // 73: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	32, // 74: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	30, // 75: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	40, // 76: branchyard.cluster.Heartbeat.silences:type_name -> branchyard.cluster.Heartbeat.SilencesEntry
+	59, // 77: branchyard.cluster.Heartbeat.warnings:type_name -> branchyard.v1.Warning
+	60, // 78: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	60, // 79: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	41, // 80: branchyard.cluster.Configure.committed_bytes:type_name -> branchyard.cluster.Configure.CommittedBytesEntry
+	61, // 81: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	62, // 82: branchyard.cluster.Configure.set_image:type_name -> branchyard.v1.Image
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -4787,7 +4757,6 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_Inspect)(nil),
 		(*Request_Configure)(nil),
 		(*Request_Recall)(nil),
-		(*Request_Exports)(nil),
 		(*Request_Archive)(nil),
 		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),

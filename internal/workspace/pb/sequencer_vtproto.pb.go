@@ -172,21 +172,6 @@ func (m *Request_Recall) CloneVT() isRequest_Call {
 	return r
 }
 
-func (m *Request_Exports) CloneVT() isRequest_Call {
-	if m == nil {
-		return (*Request_Exports)(nil)
-	}
-	r := new(Request_Exports)
-	if rhs := m.Exports; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ExportsRequest }); ok {
-			r.Exports = vtpb.CloneVT()
-		} else {
-			r.Exports = proto.Clone(rhs).(*api.ExportsRequest)
-		}
-	}
-	return r
-}
-
 func (m *Request_Archive) CloneVT() isRequest_Call {
 	if m == nil {
 		return (*Request_Archive)(nil)
@@ -354,17 +339,6 @@ func (m *Response) CloneVT() *Response {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Changes = tmpContainer
-	}
-	if rhs := m.Exports; rhs != nil {
-		tmpContainer := make([]*api.Exported, len(rhs))
-		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.Exported }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*api.Exported)
-			}
-		}
-		r.Exports = tmpContainer
 	}
 	if rhs := m.Archives; rhs != nil {
 		tmpContainer := make([]*ArchiveMark, len(rhs))
@@ -1850,37 +1824,6 @@ func (this *Request_Archive) EqualVT(thatIface isRequest_Call) bool {
 	return true
 }
 
-func (this *Request_Exports) EqualVT(thatIface isRequest_Call) bool {
-	that, ok := thatIface.(*Request_Exports)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Exports, that.Exports; p != q {
-		if p == nil {
-			p = &api.ExportsRequest{}
-		}
-		if q == nil {
-			q = &api.ExportsRequest{}
-		}
-		if equal, ok := interface{}(p).(interface {
-			EqualVT(*api.ExportsRequest) bool
-		}); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *Attempt) EqualVT(that *Attempt) bool {
 	if this == that {
 		return true
@@ -2163,27 +2106,6 @@ func (this *Response) EqualVT(that *Response) bool {
 	}
 	if !this.Ahead.EqualVT(that.Ahead) {
 		return false
-	}
-	if len(this.Exports) != len(that.Exports) {
-		return false
-	}
-	for i, vx := range this.Exports {
-		vy := that.Exports[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &api.Exported{}
-			}
-			if q == nil {
-				q = &api.Exported{}
-			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*api.Exported) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
-				return false
-			}
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4243,45 +4165,6 @@ func (m *Request_Archive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_Exports) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_Exports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Exports != nil {
-		if vtmsg, ok := interface{}(m.Exports).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Exports)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe2
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe2
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Attempt) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4426,32 +4309,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Exports) > 0 {
-		for iNdEx := len(m.Exports) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Exports[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Exports[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x12
-			i--
-			dAtA[i] = 0xe2
-		}
 	}
 	if m.Ahead != nil {
 		size, err := m.Ahead.MarshalToSizedBufferVT(dAtA[:i])
@@ -8169,26 +8026,6 @@ func (m *Request_Archive) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_Exports) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Exports != nil {
-		if size, ok := interface{}(m.Exports).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Exports)
-		}
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
-	return n
-}
 func (m *Attempt) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8397,18 +8234,6 @@ func (m *Response) SizeVT() (n int) {
 	if m.Ahead != nil {
 		l = m.Ahead.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Exports) > 0 {
-		for _, e := range m.Exports {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10444,63 +10269,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_Archive{Archive: v}
 			}
 			iNdEx = postIndex
-		case 300:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exports", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Call.(*Request_Exports); ok {
-				if unmarshal, ok := interface{}(oneof.Exports).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Exports); err != nil {
-						return err
-					}
-				}
-			} else {
-				v := &api.ExportsRequest{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
-				}
-				m.Call = &Request_Exports{Exports: v}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11809,48 +11577,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Ahead.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 300:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exports", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Exports = append(m.Exports, &api.Exported{})
-			if unmarshal, ok := interface{}(m.Exports[len(m.Exports)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Exports[len(m.Exports)-1]); err != nil {
-					return err
-				}
 			}
 			iNdEx = postIndex
 		default:
@@ -20268,63 +19994,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_Archive{Archive: v}
 			}
 			iNdEx = postIndex
-		case 300:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exports", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Call.(*Request_Exports); ok {
-				if unmarshal, ok := interface{}(oneof.Exports).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Exports); err != nil {
-						return err
-					}
-				}
-			} else {
-				v := &api.ExportsRequest{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
-				}
-				m.Call = &Request_Exports{Exports: v}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21665,48 +21334,6 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			if err := m.Ahead.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 300:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exports", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Exports = append(m.Exports, &api.Exported{})
-			if unmarshal, ok := interface{}(m.Exports[len(m.Exports)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Exports[len(m.Exports)-1]); err != nil {
-					return err
-				}
 			}
 			iNdEx = postIndex
 		default:
