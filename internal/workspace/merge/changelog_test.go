@@ -73,7 +73,7 @@ func TestTwoNewReleasesLandWholeAndInOrder(t *testing.T) {
 		for _, names := range [][3]string{
 			{"2.0.0", "1.9.1", "1.9.0 1.8.0"}, {"1.6.0", "1.5.0", "1.4.0 1.3.0 1.2.0 1.13.1"}, {"44~rc.1-1", "43~rc.2-1", "42~rc.3-1 41~rc.4-1"},
 			{"2.0.0-rc10", "2.0.0-rc9", "1.0.0"}, {"01.03.2025", "28.02.2025", "03.02.2025 02.02.2025"}, {"2025-03-01", "2025-02-01", "2025-01-01"},
-			{"2.0.0", "1.8.5", "1.9.0 1.8.0"},
+			{"2.0.0-rc.10", "2.0.0-rc.9", "1.0.0"}, {"2.0.0", "1.8.5", "1.9.0 1.8.0"},
 		} {
 			old := ""
 			for name := range strings.FieldsSeq(names[2]) {
@@ -87,7 +87,7 @@ func TestTwoNewReleasesLandWholeAndInOrder(t *testing.T) {
 						t.Errorf("%s and %s merge into:\n%s", names[0], names[1], merged)
 					}
 				}
-				if sorts := names[0] == "2.0.0" || names[0] == "1.6.0"; sorts && note == "" && len(results) != 2 {
+				if sorts := names[0] == "2.0.0" || names[0] == "1.6.0" || names[0] == "2.0.0-rc.10"; sorts && note == "" && len(results) != 2 {
 					t.Errorf("%q does not merge with %q", newer, older)
 				}
 			}

@@ -15,9 +15,10 @@ const (
 )
 
 var (
-	versionNumber = lazy.Regexp(`(\d+\.\d+)(?:(\.\d+)(-[0-9A-Za-z.]+)?)?`)
+	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
 	leadingZeros  = lazy.Regexp(`\b0+(\d)`)
-	dottedDate    = lazy.Regexp(`^\d\d?\.\d\d?\.\d{4}$`)
+	// unsortable matches a date, or a suffix such as rc10, which would come before rc9.
+	unsortable = lazy.Regexp(`^\d\d?\.\d\d?\.\d{4}$|\d\pL|\pL\d`)
 )
 
 const digits = "0123456789"
@@ -28,7 +29,7 @@ func (s *section) meetEveryRelease() {
 
 // orderReleases sorts new releases by version, in the direction that the file has, with an unreleased one as the newest.
 // That takes a title of the file's usual form. Any other meets every new release.
-// Two edits may not add the same number, whatever follows it. Nor may they add two that have links which compare a
+// Two edits may not add the same version. Nor may they add two that have links which compare a
 // release with the one before, since one of the links would be stale.
 func orderReleases(text string, releases []*section) {
 	const compareLink = "/compare/"
@@ -40,10 +41,10 @@ func orderReleases(text string, releases []*section) {
 		sorts := unreleasedTitle().MatchString(release.title)
 		release.Claims, release.Rank = []string{"the release that has no number"}, "\xff"
 		if numbered {
-			version := versionNumber().FindStringSubmatch(release.title)
-			release.Claims = []string{"the release " + version[1] + version[2]}
-			release.Rank = versionOrder("v" + leadingZeros().ReplaceAllString(version[0], "$1"))
-			sorts = form == usual && !strings.ContainsAny(form, digits) && !dottedDate().MatchString(version[0])
+			version := versionNumber().FindString(release.title)
+			release.Claims = []string{"the release " + version}
+			release.Rank = versionOrder("v" + leadingZeros().ReplaceAllString(version, "$1"))
+			sorts = form == usual && !strings.ContainsAny(form, digits) && !unsortable().MatchString(version)
 		}
 		if sorts && !release.loose {
 			ranked = append(ranked, release)
