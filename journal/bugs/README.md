@@ -1062,3 +1062,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A missed `entry` did not meet a new requirement with a marker](entry-misses-a-new-marked-requirement.md) | merging | fixed |
 | [Equal bumps of `package.version` merged](equal-bumps-of-a-dotted-version-merge.md) | merging | fixed |
 | [A merged pnpm lockfile had its sections out of order](pnpm-lock-sections-out-of-order.md) | merging | fixed |
+| [A commit that one store had applied was lost with old disks](lone-witness-down-loses-a-commit.md) | ledger | fixed, but for 5 s |

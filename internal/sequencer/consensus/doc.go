@@ -29,8 +29,9 @@
 // take a backup. So after a restart, runs wait until two of each shard's three replicas have been heard. Only a lone
 // sequencer waits for stores that are down.
 //
-// A loss that no running store has applied goes unnoticed until one that has applied it returns, and for good if that
-// store is then far enough behind to copy its shards.
+// So that those include a witness, nothing commits unless some shard has a majority of its replicas running. But the
+// leader takes up to 5 s to notice that a store has died, and a store syncs every 5 s. A loss of commits from such a gap
+// goes unnoticed until a store that applied them returns, and for good if that is then far enough behind to copy its shards.
 //
 // # Membership
 //

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,13 +26,17 @@ type storeRace struct {
 
 func newStoreRace(t *testing.T) *storeRace {
 	r := &storeRace{
-		cluster: newCluster(t, Options{Stores: 3, LagBytes: testLagBytes}), stores: map[string]*pb.Heartbeat{},
+		cluster: newCluster(t, Options{Stores: 5, LagBytes: testLagBytes}), stores: map[string]*pb.Heartbeat{},
 		applied: map[string]int{}, refused: map[string]int{}, offers: map[string]int{"flood": 20, "quiet": 1},
 	}
 	for i, name := range []string{"s1", "s2", "s3"} {
 		r.stores[name] = r.boot(name, roleStore, uint64(10+i))
 		r.stores[name].Ready = true
 	}
+	// Two more stores leave other shards a majority, without which nothing would commit while s2 and s3 are down.
+	r.boot("s4", roleStore, 13)
+	r.boot("s5", roleStore, 14)
+	same(t, fmt.Sprint(slices.Sorted(slices.Values(r.follower.config.Shards[0].Replicas))), "[s1 s2 s3]")
 	r.setTenant(&api.Tenant{Name: "flood", Weight: 1})
 	r.setTenant(&api.Tenant{Name: "quiet", Weight: 1})
 	return r

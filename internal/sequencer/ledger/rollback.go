@@ -18,6 +18,9 @@ import (
 //
 // This log may grow past the other's end, so batches are told apart by their stamps. A store checks that each follows
 // the last that it applied, and the leader knows those from the last before its term.
+//
+// A restart hears from a majority of each shard's replicas, so that it can do without one machine. That majority must
+// include a witness of every commit. So none is made unless some shard has a majority running, since each applies the whole log.
 
 type rollback struct {
 	ahead map[string]uint64 // the versions of such stores
@@ -26,6 +29,8 @@ type rollback struct {
 	alone   bool
 	agreed  map[replicaOf]bool
 	held    []*call
+	// unwitnessed has the commits that wait for enough stores to run.
+	unwitnessed []*call
 }
 
 type replicaOf struct {
@@ -150,16 +155,49 @@ func (nm *nodeManager) stuckAt() (index uint64) {
 	return index
 }
 
-// keptFromLog holds or refuses a call that would start a run or commit, while the log is in doubt.
+// hasWitnesses reports whether a majority of some shard's replicas runs, or no shard is placed.
+func (nm *nodeManager) hasWitnesses() bool {
+	placed := false
+	for _, shard := range nm.state.config.Shards {
+		running := 0
+		for _, store := range shard.Replicas {
+			if node := nm.state.nodes[store]; !node.GetLost() && !node.GetStopping() {
+				running++
+			}
+		}
+		if running > len(shard.Replicas)/2 {
+			return true
+		}
+		placed = placed || len(shard.Replicas) > 0
+	}
+	return !placed
+}
+
+// recallUnwitnessed has the commits that wait for stores sent again, once there are enough or they have waited for a while.
+func (nm *nodeManager) recallUnwitnessed() {
+	b := &nm.rollback
+	if len(b.unwitnessed) > 0 && nm.hasWitnesses() {
+		for _, c := range b.unwitnessed {
+			c.due = 0
+		}
+	}
+	b.unwitnessed = nm.sendBack(b.unwitnessed, askAgainAtOnce)
+}
+
+// keptFromLog holds or refuses a call that would start a run or commit, while the log is in doubt or lacks witnesses.
 func (nm *nodeManager) keptFromLog(c *call) bool {
 	switch b := &nm.rollback; {
-	case !b.unheard && len(b.ahead) == 0, c.request.GetAccept() == nil && c.request.GetSubmit() == nil:
+	case c.request.GetAccept() == nil && c.request.GetSubmit() == nil:
 		return false
 	case b.unheard:
 		b.held = append(b.held, c)
 		nm.awaitWitnesses()
-	default:
+	case len(b.ahead) > 0:
 		nm.answer(c, &pb.Response{Status: pb.Response_INVALID, Error: nm.wentBack()})
+	case c.request.GetSubmit() == nil || nm.hasWitnesses():
+		return false
+	default:
+		nm.holdCall(&b.unwitnessed, c)
 	}
 	return true
 }

@@ -122,3 +122,32 @@ func TestReadsWaitForNoEntryThatEveryReplicaRefuses(t *testing.T) {
 	c.report("c", stuck)
 	same(t, position(), stuck.AppliedIndex)
 }
+
+// A restart hears from any two stores of three, so a commit that only one could apply might be lost unnoticed.
+func TestNoCommitIsMadeThatOnlyAMinorityOfStoresCouldWitness(t *testing.T) {
+	for _, stopsInOrder := range []bool{false, true} {
+		c := newCluster(t, Options{Stores: 3})
+		beats := map[string]*pb.Heartbeat{}
+		for _, store := range []string{"a", "b", "c"} {
+			beats[store] = c.boot(store, roleStore, 1)
+		}
+		leave := func(store string) {
+			if c.stop(store); stopsInOrder {
+				beats[store].Stopping = true
+				c.beat(beats[store]).ok()
+			} else {
+				c.pass(2 * otherLease)
+			}
+		}
+		put := &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: "k"}
+		leave("c")
+		c.start("with two").submit(nil, put).commits()
+		leave("b")
+		late := c.start("with one")
+		held := late.submit(nil, put).waits()
+		c.boot("b", roleStore, 2)
+		c.pass(time.Second)
+		held.is(pb.Response_WAITING)
+		late.submit(nil, put).commits()
+	}
+}
