@@ -45,7 +45,7 @@ grep -q 'tenant red is paused' restore.log || fail "a tenant without its secrets
 [ "$(by tenant list --json | jq -c '.tenants[] | select(.name == "red") | [.weight, (.secrets // [] | length)]')" = '[3,0]' ] || fail "red has other settings"
 BRANCHYARD_TOKEN=$token by ls >/dev/null 2>&1 && fail "an old token works"
 must by tenant set red --secret KEY=new; must by tenant resume red; must by message send go now
-by campaign wait long >/dev/null 2>&1 && by receipt --wait needs-secret >/dev/null || fail "a queued run did not land"
+by campaign wait long && by receipt --wait needs-secret || { by receipt --json after; by logs after; fail "a queued run did not land"; }
 for name in early late; do
 	must by run --id "landed-$name" -- branchyard counter add n 100
 	[ "$(by run --image "$name" -- sh -c 'read -r note </note; echo $note' 2>/dev/null)" = "$name" ] || fail "the image $name does not work"
