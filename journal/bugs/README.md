@@ -1063,3 +1063,11 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Equal bumps of `package.version` merged](equal-bumps-of-a-dotted-version-merge.md) | merging | fixed |
 | [A merged pnpm lockfile had its sections out of order](pnpm-lock-sections-out-of-order.md) | merging | fixed |
 | [A commit that one store had applied was lost with old disks](lone-witness-down-loses-a-commit.md) | ledger | fixed, but for 5 s |
+| [An archive from before a refresh undid a rival](archive-from-before-a-refresh-undoes-a-rival.md) | git | fixed |
+| [A checkpoint with an edit undid a rival](checkpoint-with-an-edit-undoes-a-rival.md) | git | fixed |
+| [An undo was not judged before git was used](undo-is-not-judged-before-git-is-used.md) | git | fixed |
+| [A large move forgot a patch](large-move-forgets-a-patch.md) | git | fixed |
+| [A restored snapshot landed an undo](restored-snapshot-lands-an-undo.md) | git | fixed |
+| [An unpopped stash was lost](unpopped-stash-is-lost.md) | git | fixed |
+| [A commit off `main` was lost](commit-off-main-is-lost.md) | git | fixed |
+| [A comparison of two folders was no read](comparison-of-two-folders-is-no-read.md) | git | fixed |

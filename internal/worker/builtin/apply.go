@@ -78,7 +78,7 @@ func (j *Job) ApplyOwn(ctx context.Context, encoded []byte, depends []string) er
 // redoUnlessChanged is redo, for changes that depend on the files that match some patterns.
 func (j *Job) redoUnlessChanged(ctx context.Context, kept *pb.Kept, depends []string) error {
 	j.Branch.KeepOwnMailboxes(kept.OwnMailboxes)
-	j.ReadAt = kept.AgentsFork()
+	j.ReadAt, j.Undone = kept.AgentsFork(), kept.Undone
 	var then *branch.Branch
 	if j.ReadAt > 0 {
 		then = j.Fork(j.ReadAt)

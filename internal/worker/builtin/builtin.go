@@ -55,6 +55,8 @@ type Job struct {
 	Message, Author string
 	// ReadAt is set to the snapshot that their agent read.
 	ReadAt uint64
+	// Undone is set to pb.Kept.Undone.
+	Undone []string
 }
 
 // Diverged is the error for changes that no longer fit the workspace.

@@ -17,7 +17,11 @@ func (s *session) runBuiltin() error {
 	if !s.spec.DryRun && !s.NeedsSandbox() { // a check has to see all that lands
 		job.Hold = s.hold
 	}
-	defer func() { s.appliedReadAt = job.ReadAt }()
+	defer func() {
+		if s.appliedReadAt = job.ReadAt; len(job.Undone) > 0 {
+			s.undoneEarlier.Store(job.Undone)
+		}
+	}()
 	switch {
 	case s.explored.Load() != nil:
 		job.Repairs = len(s.spec.RepairCommand) > 0

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/summary"
@@ -43,7 +44,7 @@ func (r *Run) fetchReceipt() error {
 func (r *Run) sendFinish(e *ending) error {
 	receipt := r.newReceipt()
 	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
-	detail, kept := e.detail, []byte(nil)
+	detail, kept := strings.TrimSpace(e.detail+" "+receipt.Detail), []byte(nil)
 	if w := r.workToStore(e); w != nil {
 		detail, kept, receipt.Fork = detail+" "+r.applyHint(w, e.reason), w.encoded, w.fork
 		receipt.Ignored, receipt.IgnoredPaths = uint32(w.ignored.Files), r.shown(w.ignored.Names)

@@ -65,7 +65,7 @@ func (s *session) copyWork() (*work, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.applying() != nil {
+	if kept.Undone = s.undoneInDryRun; s.applying() != nil {
 		kept.ReadAt = new(s.appliedReadAt)
 	} else if len(agents.Owed())+len(s.deliveries.again().Stale) > 0 {
 		kept.ReadAt = new(agents.StaleSince())

@@ -18,8 +18,8 @@ type outside struct {
 	root  atomic.Pointer[string]
 	edits []nested.Edit
 	err   error
-	// unfinished are those that have ended the run.
-	unfinished []nested.Edit
+	// unfinished are those that have ended the run, and experiments those that do not.
+	unfinished, experiments []nested.Edit
 }
 
 // follow is Command.Rooted. The folders go with the sandbox, so they are looked at as the agent exits.
@@ -38,7 +38,7 @@ func (o *outside) check(s *session) error {
 	if root := o.root.Load(); root != nil {
 		edits, err = nested.Outside(s.ctx, s.branch, s.repository, *root)
 	}
-	o.edits, o.err = nil, nil
+	o.edits, o.err, o.experiments = nil, nil, nil
 	tooLarge := errors.Is(err, limits.ErrExceeded)
 	if !tooLarge && (len(edits) == 0 || err != nil) {
 		return err
@@ -52,6 +52,7 @@ func (o *outside) check(s *session) error {
 	}
 	if o.unfinished = nested.Unfinished(edits, changed, branch.ChangesData(s.branch)); len(o.unfinished) == 0 {
 		s.notice("the change to %q does not land, since it is only in %q", edits[0].Path, edits[0].Tree)
+		o.experiments = edits
 		return nil
 	}
 	const why = "The change to %q is only in %q, a git work tree or clone outside the workspace, whose files never land. " +

@@ -54,6 +54,7 @@ type account struct {
 	ownMessage  atomic.Value // the string that the agent gave
 	author      atomic.Value // the string that the agent gave, or that applied changes came with
 	readHistory atomic.Bool
+	aside       atomic.Value // the string that tells of the work which keepAside has stored
 	// mended says that the agent itself has refreshed or repaired since its branch began.
 	mended        atomic.Bool
 	inheritedSpec atomic.Pointer[api.RunSpec] // see sandboxSpec
@@ -159,6 +160,7 @@ func (a *account) save(to *pb.MovingRun) {
 	saved, rest := to.Saved, to.Standing
 	saved.Message, _ = a.ownMessage.Load().(string)
 	saved.Author, _ = a.author.Load().(string)
+	saved.Aside, _ = a.aside.Load().(string)
 	saved.Repairs, saved.Refreshes, saved.ReadHistory = a.repairs+a.origin.repairs, a.refreshed, a.readHistory.Load()
 	rest.OwnRepairs, rest.OriginAttempt, rest.OriginPolicy, rest.Mended = a.repairs, a.origin.attempt, a.origin.policy, a.mended.Load()
 }
@@ -167,6 +169,7 @@ func (a *account) load(from *pb.MovingRun) {
 	saved := from.Saved
 	a.ownMessage.Store(saved.Message)
 	a.author.Store(saved.Author)
+	a.aside.Store(saved.Aside)
 	a.readHistory.Store(saved.ReadHistory)
 	a.origin.repairs, a.refreshed = saved.Repairs-from.Standing.GetOwnRepairs(), saved.Refreshes
 	if rest := from.Standing; rest != nil {
@@ -204,8 +207,8 @@ func (s *standing) save(to *pb.MovingRun) {
 
 func (s *standing) load(from *pb.MovingRun) {
 	saved := from.Saved
-	s.start.repository = saved.Repository
-	s.undoneEarlier.Store(saved.Undone)
+	s.start.repository, s.start.provenance = saved.Repository, provenanceOf(saved)
+	s.undoneEarlier.Store(undoneIn(saved))
 	s.unheard.CompareAndSwap(false, saved.Unheard)
 	s.stale.Store(new(branch.LoadStale(saved.Stale...)))
 	s.start.undelivered = s.deliveries.load(from)

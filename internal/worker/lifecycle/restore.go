@@ -31,8 +31,9 @@ type origin struct {
 // start is what a session keeps of the snapshot that it began with.
 type start struct {
 	scratch archive
-	// repository is set until the branch is mounted.
+	// repository and provenance are set until the branch is mounted.
 	repository *pb.SavedRepository
+	provenance *pb.SavedProvenance
 	// stale says that some of the snapshot's reads had changed already.
 	stale bool
 	// undelivered is the serial of the last of the snapshot's reports that nobody had acknowledged.

@@ -140,29 +140,35 @@ func (s *session) store(saved *pb.SavedRun) (id string, serial uint64, err error
 		return "", 0, err
 	}
 	id = access.SnapshotPrefix + s.family.String() + "-" + s.snapshotIDs.next()
-	holder, err := s.acceptHolder(id)
-	if err != nil {
-		return "", 0, err
-	}
-	finish := &pb.Finish{Receipt: &api.Receipt{
+	serial, err = s.storeInHolder(id, &api.Receipt{
 		Outcome: api.Aborted, Reason: api.ReasonSnapshot, Fork: oldestVersion(saved), Bookkeeping: true,
 		Detail: fmt.Sprintf("It is a snapshot of run %s. Start from it with `branchyard run --from`.", s.spec.Id),
-	}}
+	}, encoded)
+	return id, serial, err
+}
+
+// storeInHolder returns once some bytes are durable as the kept changes of a new run, which ends with the receipt.
+func (s *session) storeInHolder(id string, receipt *api.Receipt, encoded []byte) (serial uint64, err error) {
+	holder, err := s.acceptHolder(id)
+	if err != nil {
+		return 0, err
+	}
+	finish := &pb.Finish{Receipt: receipt}
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
 	body, uploads := holder.runBody(nil, encoded)
 	finish.KeptChanges = body
 	_, err = holder.stageAndCall(s.ctx, uploads, &finish.Proofs, func() {}, request)
 	if holder.concluded(err) != nil { // nobody else will end it
 		_ = holder.sendFinish(&ending{outcome: api.Aborted, reason: api.ReasonClosed, detail: "It was not stored."})
-		return "", 0, err
+		return 0, err
 	}
 	if err := holder.fetchReceipt(); err != nil {
-		return "", 0, err
+		return 0, err
 	}
 	if !holder.end.receipt.ChangesKept {
-		return "", 0, fmt.Errorf("the snapshot was not stored: %s", holder.end.receipt.Detail)
+		return 0, fmt.Errorf("the snapshot was not stored: %s", holder.end.receipt.Detail)
 	}
-	return id, holder.serial(), nil
+	return holder.serial(), nil
 }
 
 // acceptHolder returns the run that a snapshot will be stored with. The caller must end it.

@@ -217,8 +217,9 @@ func (r *Run) placeWithReceipt(uploads []storeclient.Upload, upload storeclient.
 func (r *Run) newReceipt() *api.Receipt {
 	own, _ := r.ownMessage.Load().(string)
 	author, _ := r.author.Load().(string)
+	aside, _ := r.aside.Load().(string)
 	return &api.Receipt{
-		Author:  r.Output.secrets.Mask(author),
+		Author: r.Output.secrets.Mask(author), Detail: aside,
 		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.applying().GetRun(),
 		Repairs: r.repairs + r.origin.repairs, ReadHistory: r.readHistory.Load(),
 		Refreshes: r.refreshed, FromSnapshot: r.origin.current,

@@ -147,6 +147,11 @@ func (Converter) Bind(ctx context.Context, at storeclient.Snapshot, encoded []by
 // forgetVersions takes the old cluster's versions out of what a snapshot owes. Here they are other commits', or yet to come.
 func forgetVersions(saved *pb.SavedRun) {
 	saved.Branch.StaleSince = 0
+	if origin := saved.Provenance; origin != nil {
+		if origin.Since = saved.Branch.Version; origin.Refreshed || origin.Exported || len(saved.Branch.Debts) > 0 {
+			origin.Since = 0 // so any line may be a rival's
+		}
+	}
 	for _, dropped := range saved.Branch.DroppedWrites {
 		dropped.Fork = 0
 	}

@@ -52,7 +52,11 @@ type SavedRun struct {
 	// The branch has taken a message, or started again, and its agent does not know. It must not commit.
 	Unheard bool `protobuf:"varint,160,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// SavedRepository.undone, of repositories that were dropped.
-	Undone        []string `protobuf:"bytes,161,rep,name=undone,proto3" json:"undone,omitempty"`
+	Undone []string `protobuf:"bytes,161,rep,name=undone,proto3" json:"undone,omitempty"`
+	// It is there whether or not the repository is. Release 0.6 and earlier did not save it.
+	Provenance *SavedProvenance `protobuf:"bytes,170,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	// What the receipt is to say of the work that was left in a stash or a side branch.
+	Aside         string `protobuf:"bytes,171,opt,name=aside,proto3" json:"aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +203,99 @@ func (x *SavedRun) GetUndone() []string {
 	return nil
 }
 
+func (x *SavedRun) GetProvenance() *SavedProvenance {
+	if x != nil {
+		return x.Provenance
+	}
+	return nil
+}
+
+func (x *SavedRun) GetAside() string {
+	if x != nil {
+		return x.Aside
+	}
+	return ""
+}
+
+// SavedProvenance is what tells an outdated copy of the files. The fields are those of package gitrepo.
+type SavedProvenance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version at which the work began.
+	Since     uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Refreshed bool   `protobuf:"varint,2,opt,name=refreshed,proto3" json:"refreshed,omitempty"`
+	UsedGit   bool   `protobuf:"varint,3,opt,name=used_git,json=usedGit,proto3" json:"used_git,omitempty"`
+	Exported  bool   `protobuf:"varint,4,opt,name=exported,proto3" json:"exported,omitempty"`
+	// The files that lack another run's change. They count if the repository, which could tell, is gone.
+	Undone        []string `protobuf:"bytes,5,rep,name=undone,proto3" json:"undone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedProvenance) Reset() {
+	*x = SavedProvenance{}
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedProvenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedProvenance) ProtoMessage() {}
+
+func (x *SavedProvenance) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedProvenance.ProtoReflect.Descriptor instead.
+func (*SavedProvenance) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SavedProvenance) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *SavedProvenance) GetRefreshed() bool {
+	if x != nil {
+		return x.Refreshed
+	}
+	return false
+}
+
+func (x *SavedProvenance) GetUsedGit() bool {
+	if x != nil {
+		return x.UsedGit
+	}
+	return false
+}
+
+func (x *SavedProvenance) GetExported() bool {
+	if x != nil {
+		return x.Exported
+	}
+	return false
+}
+
+func (x *SavedProvenance) GetUndone() []string {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
+}
+
 // SavedRepository is what the files under .git refer to. The fields are those of package gitrepo.
 type SavedRepository struct {
 	state      protoimpl.MessageState    `protogen:"open.v1"`
@@ -230,7 +327,7 @@ type SavedRepository struct {
 
 func (x *SavedRepository) Reset() {
 	*x = SavedRepository{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +339,7 @@ func (x *SavedRepository) String() string {
 func (*SavedRepository) ProtoMessage() {}
 
 func (x *SavedRepository) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[1]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +352,7 @@ func (x *SavedRepository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRepository.ProtoReflect.Descriptor instead.
 func (*SavedRepository) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{1}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SavedRepository) GetBase() uint64 {
@@ -407,7 +504,7 @@ type SavedBranch struct {
 
 func (x *SavedBranch) Reset() {
 	*x = SavedBranch{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +516,7 @@ func (x *SavedBranch) String() string {
 func (*SavedBranch) ProtoMessage() {}
 
 func (x *SavedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +529,7 @@ func (x *SavedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBranch.ProtoReflect.Descriptor instead.
 func (*SavedBranch) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SavedBranch) GetVersion() uint64 {
@@ -638,7 +735,7 @@ type SavedArrival struct {
 
 func (x *SavedArrival) Reset() {
 	*x = SavedArrival{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +747,7 @@ func (x *SavedArrival) String() string {
 func (*SavedArrival) ProtoMessage() {}
 
 func (x *SavedArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +760,7 @@ func (x *SavedArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedArrival.ProtoReflect.Descriptor instead.
 func (*SavedArrival) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedArrival) GetSeen() uint64 {
@@ -743,7 +840,7 @@ type SavedEntry struct {
 
 func (x *SavedEntry) Reset() {
 	*x = SavedEntry{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +852,7 @@ func (x *SavedEntry) String() string {
 func (*SavedEntry) ProtoMessage() {}
 
 func (x *SavedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +865,7 @@ func (x *SavedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedEntry.ProtoReflect.Descriptor instead.
 func (*SavedEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedEntry) GetPath() string {
@@ -996,7 +1093,7 @@ type SavedFile struct {
 
 func (x *SavedFile) Reset() {
 	*x = SavedFile{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1105,7 @@ func (x *SavedFile) String() string {
 func (*SavedFile) ProtoMessage() {}
 
 func (x *SavedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1118,7 @@ func (x *SavedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFile.ProtoReflect.Descriptor instead.
 func (*SavedFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SavedFile) GetMode() uint32 {
@@ -1117,7 +1214,7 @@ type SavedDraft struct {
 
 func (x *SavedDraft) Reset() {
 	*x = SavedDraft{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1226,7 @@ func (x *SavedDraft) String() string {
 func (*SavedDraft) ProtoMessage() {}
 
 func (x *SavedDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1239,7 @@ func (x *SavedDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDraft.ProtoReflect.Descriptor instead.
 func (*SavedDraft) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedDraft) GetKind() string {
@@ -1206,7 +1303,7 @@ type SavedSearch struct {
 
 func (x *SavedSearch) Reset() {
 	*x = SavedSearch{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1315,7 @@ func (x *SavedSearch) String() string {
 func (*SavedSearch) ProtoMessage() {}
 
 func (x *SavedSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1328,7 @@ func (x *SavedSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch.ProtoReflect.Descriptor instead.
 func (*SavedSearch) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SavedSearch) GetSpec() *Search {
@@ -1271,7 +1368,7 @@ type SavedDebt struct {
 
 func (x *SavedDebt) Reset() {
 	*x = SavedDebt{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1380,7 @@ func (x *SavedDebt) String() string {
 func (*SavedDebt) ProtoMessage() {}
 
 func (x *SavedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1393,7 @@ func (x *SavedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDebt.ProtoReflect.Descriptor instead.
 func (*SavedDebt) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedDebt) GetStale() *SavedStale {
@@ -1349,7 +1446,7 @@ type SavedStale struct {
 
 func (x *SavedStale) Reset() {
 	*x = SavedStale{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1458,7 @@ func (x *SavedStale) String() string {
 func (*SavedStale) ProtoMessage() {}
 
 func (x *SavedStale) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1471,7 @@ func (x *SavedStale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedStale.ProtoReflect.Descriptor instead.
 func (*SavedStale) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedStale) GetPath() string {
@@ -1443,7 +1540,7 @@ type SavedMove struct {
 
 func (x *SavedMove) Reset() {
 	*x = SavedMove{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1552,7 @@ func (x *SavedMove) String() string {
 func (*SavedMove) ProtoMessage() {}
 
 func (x *SavedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1565,7 @@ func (x *SavedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMove.ProtoReflect.Descriptor instead.
 func (*SavedMove) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedMove) GetExplored() []byte {
@@ -1568,7 +1665,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1677,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1690,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedCalls) GetCommands() []*SavedCalls_Command {
@@ -1667,7 +1764,7 @@ type SavedRepository_Commit struct {
 
 func (x *SavedRepository_Commit) Reset() {
 	*x = SavedRepository_Commit{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1776,7 @@ func (x *SavedRepository_Commit) String() string {
 func (*SavedRepository_Commit) ProtoMessage() {}
 
 func (x *SavedRepository_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1789,7 @@ func (x *SavedRepository_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRepository_Commit.ProtoReflect.Descriptor instead.
 func (*SavedRepository_Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{1, 0}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *SavedRepository_Commit) GetVersion() uint64 {
@@ -1748,7 +1845,7 @@ type SavedSearch_OwnPath struct {
 
 func (x *SavedSearch_OwnPath) Reset() {
 	*x = SavedSearch_OwnPath{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1857,7 @@ func (x *SavedSearch_OwnPath) String() string {
 func (*SavedSearch_OwnPath) ProtoMessage() {}
 
 func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1870,7 @@ func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSearch_OwnPath.ProtoReflect.Descriptor instead.
 func (*SavedSearch_OwnPath) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{7, 0}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *SavedSearch_OwnPath) GetPath() string {
@@ -1811,7 +1908,7 @@ type SavedCalls_Command struct {
 
 func (x *SavedCalls_Command) Reset() {
 	*x = SavedCalls_Command{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1920,7 @@ func (x *SavedCalls_Command) String() string {
 func (*SavedCalls_Command) ProtoMessage() {}
 
 func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1933,7 @@ func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls_Command.ProtoReflect.Descriptor instead.
 func (*SavedCalls_Command) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{11, 1}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *SavedCalls_Command) GetCall() string {
@@ -1885,7 +1982,7 @@ var File_branchyard_cluster_saved_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x86\x05\n" +
+	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xe3\x05\n" +
 	"\bSavedRun\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x128\n" +
 	"\x06branch\x18\x82\x01 \x01(\v2\x1f.branchyard.cluster.SavedBranchR\x06branch\x12\x19\n" +
@@ -1905,7 +2002,17 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"repository\x121\n" +
 	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\x12\x19\n" +
 	"\aunheard\x18\xa0\x01 \x01(\bR\aunheard\x12\x17\n" +
-	"\x06undone\x18\xa1\x01 \x03(\tR\x06undone\"\xfd\x04\n" +
+	"\x06undone\x18\xa1\x01 \x03(\tR\x06undone\x12D\n" +
+	"\n" +
+	"provenance\x18\xaa\x01 \x01(\v2#.branchyard.cluster.SavedProvenanceR\n" +
+	"provenance\x12\x15\n" +
+	"\x05aside\x18\xab\x01 \x01(\tR\x05aside\"\x94\x01\n" +
+	"\x0fSavedProvenance\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1c\n" +
+	"\trefreshed\x18\x02 \x01(\bR\trefreshed\x12\x19\n" +
+	"\bused_git\x18\x03 \x01(\bR\ausedGit\x12\x1a\n" +
+	"\bexported\x18\x04 \x01(\bR\bexported\x12\x16\n" +
+	"\x06undone\x18\x05 \x03(\tR\x06undone\"\xfd\x04\n" +
 	"\x0fSavedRepository\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +
@@ -2113,77 +2220,79 @@ func file_branchyard_cluster_saved_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_saved_proto_rawDescData
 }
 
-var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedRun)(nil),               // 0: branchyard.cluster.SavedRun
-	(*SavedRepository)(nil),        // 1: branchyard.cluster.SavedRepository
-	(*SavedBranch)(nil),            // 2: branchyard.cluster.SavedBranch
-	(*SavedArrival)(nil),           // 3: branchyard.cluster.SavedArrival
-	(*SavedEntry)(nil),             // 4: branchyard.cluster.SavedEntry
-	(*SavedFile)(nil),              // 5: branchyard.cluster.SavedFile
-	(*SavedDraft)(nil),             // 6: branchyard.cluster.SavedDraft
-	(*SavedSearch)(nil),            // 7: branchyard.cluster.SavedSearch
-	(*SavedDebt)(nil),              // 8: branchyard.cluster.SavedDebt
-	(*SavedStale)(nil),             // 9: branchyard.cluster.SavedStale
-	(*SavedMove)(nil),              // 10: branchyard.cluster.SavedMove
-	(*SavedCalls)(nil),             // 11: branchyard.cluster.SavedCalls
-	(*SavedRepository_Commit)(nil), // 12: branchyard.cluster.SavedRepository.Commit
-	nil,                            // 13: branchyard.cluster.SavedBranch.DroppedByEntry
-	nil,                            // 14: branchyard.cluster.SavedDraft.TypedEntry
-	(*SavedSearch_OwnPath)(nil),    // 15: branchyard.cluster.SavedSearch.OwnPath
-	nil,                            // 16: branchyard.cluster.SavedCalls.ExtensionsEntry
-	(*SavedCalls_Command)(nil),     // 17: branchyard.cluster.SavedCalls.Command
-	(*api.RunSpec)(nil),            // 18: branchyard.v1.RunSpec
-	(*Mutation)(nil),               // 19: branchyard.cluster.Mutation
-	(*Dropped)(nil),                // 20: branchyard.cluster.Dropped
-	(*Entry)(nil),                  // 21: branchyard.cluster.Entry
-	(*Age)(nil),                    // 22: branchyard.cluster.Age
-	(*Search)(nil),                 // 23: branchyard.cluster.Search
-	(*Output)(nil),                 // 24: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),     // 25: branchyard.v1.BranchConflict
-	(*Splice)(nil),                 // 26: branchyard.cluster.Splice
-	(*api.OutputFrame)(nil),        // 27: branchyard.v1.OutputFrame
+	(*SavedProvenance)(nil),        // 1: branchyard.cluster.SavedProvenance
+	(*SavedRepository)(nil),        // 2: branchyard.cluster.SavedRepository
+	(*SavedBranch)(nil),            // 3: branchyard.cluster.SavedBranch
+	(*SavedArrival)(nil),           // 4: branchyard.cluster.SavedArrival
+	(*SavedEntry)(nil),             // 5: branchyard.cluster.SavedEntry
+	(*SavedFile)(nil),              // 6: branchyard.cluster.SavedFile
+	(*SavedDraft)(nil),             // 7: branchyard.cluster.SavedDraft
+	(*SavedSearch)(nil),            // 8: branchyard.cluster.SavedSearch
+	(*SavedDebt)(nil),              // 9: branchyard.cluster.SavedDebt
+	(*SavedStale)(nil),             // 10: branchyard.cluster.SavedStale
+	(*SavedMove)(nil),              // 11: branchyard.cluster.SavedMove
+	(*SavedCalls)(nil),             // 12: branchyard.cluster.SavedCalls
+	(*SavedRepository_Commit)(nil), // 13: branchyard.cluster.SavedRepository.Commit
+	nil,                            // 14: branchyard.cluster.SavedBranch.DroppedByEntry
+	nil,                            // 15: branchyard.cluster.SavedDraft.TypedEntry
+	(*SavedSearch_OwnPath)(nil),    // 16: branchyard.cluster.SavedSearch.OwnPath
+	nil,                            // 17: branchyard.cluster.SavedCalls.ExtensionsEntry
+	(*SavedCalls_Command)(nil),     // 18: branchyard.cluster.SavedCalls.Command
+	(*api.RunSpec)(nil),            // 19: branchyard.v1.RunSpec
+	(*Mutation)(nil),               // 20: branchyard.cluster.Mutation
+	(*Dropped)(nil),                // 21: branchyard.cluster.Dropped
+	(*Entry)(nil),                  // 22: branchyard.cluster.Entry
+	(*Age)(nil),                    // 23: branchyard.cluster.Age
+	(*Search)(nil),                 // 24: branchyard.cluster.Search
+	(*Output)(nil),                 // 25: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 26: branchyard.v1.BranchConflict
+	(*Splice)(nil),                 // 27: branchyard.cluster.Splice
+	(*api.OutputFrame)(nil),        // 28: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
-	2,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
-	9,  // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
-	9,  // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
-	10, // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
-	1,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
-	18, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
-	12, // 6: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
-	1,  // 7: branchyard.cluster.SavedRepository.older:type_name -> branchyard.cluster.SavedRepository
-	4,  // 8: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
-	7,  // 9: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
-	19, // 10: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
-	8,  // 11: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	13, // 12: branchyard.cluster.SavedBranch.dropped_by:type_name -> branchyard.cluster.SavedBranch.DroppedByEntry
-	20, // 13: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
-	3,  // 14: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
-	9,  // 15: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
-	21, // 16: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	21, // 17: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	5,  // 18: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	22, // 19: branchyard.cluster.SavedFile.age:type_name -> branchyard.cluster.Age
-	6,  // 20: branchyard.cluster.SavedFile.draft:type_name -> branchyard.cluster.SavedDraft
-	14, // 21: branchyard.cluster.SavedDraft.typed:type_name -> branchyard.cluster.SavedDraft.TypedEntry
-	23, // 22: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	15, // 23: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	9,  // 24: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	21, // 25: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
-	24, // 26: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	24, // 27: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	11, // 28: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	17, // 29: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	25, // 30: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	16, // 31: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	26, // 32: branchyard.cluster.SavedDraft.TypedEntry.value:type_name -> branchyard.cluster.Splice
-	27, // 33: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	3,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
+	10, // 1: branchyard.cluster.SavedRun.stale:type_name -> branchyard.cluster.SavedStale
+	10, // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
+	11, // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
+	2,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
+	19, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
+	1,  // 6: branchyard.cluster.SavedRun.provenance:type_name -> branchyard.cluster.SavedProvenance
+	13, // 7: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
+	2,  // 8: branchyard.cluster.SavedRepository.older:type_name -> branchyard.cluster.SavedRepository
+	5,  // 9: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
+	8,  // 10: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
+	20, // 11: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
+	9,  // 12: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
+	14, // 13: branchyard.cluster.SavedBranch.dropped_by:type_name -> branchyard.cluster.SavedBranch.DroppedByEntry
+	21, // 14: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
+	4,  // 15: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
+	10, // 16: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
+	22, // 17: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	22, // 18: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	6,  // 19: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	23, // 20: branchyard.cluster.SavedFile.age:type_name -> branchyard.cluster.Age
+	7,  // 21: branchyard.cluster.SavedFile.draft:type_name -> branchyard.cluster.SavedDraft
+	15, // 22: branchyard.cluster.SavedDraft.typed:type_name -> branchyard.cluster.SavedDraft.TypedEntry
+	24, // 23: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	16, // 24: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	10, // 25: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	22, // 26: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
+	25, // 27: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	25, // 28: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	12, // 29: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	18, // 30: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	26, // 31: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	17, // 32: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	27, // 33: branchyard.cluster.SavedDraft.TypedEntry.value:type_name -> branchyard.cluster.Splice
+	28, // 34: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }
@@ -2196,14 +2305,14 @@ func file_branchyard_cluster_saved_proto_init() {
 	file_branchyard_cluster_search_proto_init()
 	file_branchyard_cluster_store_proto_init()
 	file_branchyard_cluster_worker_proto_init()
-	file_branchyard_cluster_saved_proto_msgTypes[2].OneofWrappers = []any{}
+	file_branchyard_cluster_saved_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_saved_proto_rawDesc), len(file_branchyard_cluster_saved_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

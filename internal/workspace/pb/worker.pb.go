@@ -647,7 +647,9 @@ type Kept struct {
 	Dropped []*Dropped `protobuf:"bytes,8,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	// The paths that the run read, if a build tool wrote any of its files. Those are current while none of these changes.
 	// A listing is its directory with a final slash.
-	BuiltFrom     []string `protobuf:"bytes,30,rep,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	BuiltFrom []string `protobuf:"bytes,30,rep,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	// The files in which a dry run has taken back other runs' commits, by ending on a HEAD that lacks them.
+	Undone        []string `protobuf:"bytes,40,rep,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,13 @@ func (x *Kept) GetDropped() []*Dropped {
 func (x *Kept) GetBuiltFrom() []string {
 	if x != nil {
 		return x.BuiltFrom
+	}
+	return nil
+}
+
+func (x *Kept) GetUndone() []string {
+	if x != nil {
+		return x.Undone
 	}
 	return nil
 }
@@ -1366,7 +1375,7 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
 	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
-	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xe4\x03\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xfc\x03\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
@@ -1381,7 +1390,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\arenames\x18\a \x03(\v2 .branchyard.cluster.Kept.RenamesR\arenames\x125\n" +
 	"\adropped\x18\b \x03(\v2\x1b.branchyard.cluster.DroppedR\adropped\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\x1e \x03(\tR\tbuiltFrom\x1a\x1f\n" +
+	"built_from\x18\x1e \x03(\tR\tbuiltFrom\x12\x16\n" +
+	"\x06undone\x18( \x03(\tR\x06undone\x1a\x1f\n" +
 	"\aRenames\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05pathsB\n" +
 	"\n" +

@@ -289,6 +289,11 @@ func (m *Kept) CloneVT() *Kept {
 		copy(tmpContainer, rhs)
 		r.BuiltFrom = tmpContainer
 	}
+	if rhs := m.Undone; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Undone = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -915,6 +920,15 @@ func (this *Kept) EqualVT(that *Kept) bool {
 	}
 	for i, vx := range this.BuiltFrom {
 		vy := that.BuiltFrom[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Undone) != len(that.Undone) {
+		return false
+	}
+	for i, vx := range this.Undone {
+		vy := that.Undone[i]
 		if vx != vy {
 			return false
 		}
@@ -1998,6 +2012,17 @@ func (m *Kept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Undone) > 0 {
+		for iNdEx := len(m.Undone) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Undone[iNdEx])
+			copy(dAtA[i:], m.Undone[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Undone[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.BuiltFrom) > 0 {
 		for iNdEx := len(m.BuiltFrom) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.BuiltFrom[iNdEx])
@@ -2941,6 +2966,12 @@ func (m *Kept) SizeVT() (n int) {
 	}
 	if len(m.BuiltFrom) > 0 {
 		for _, s := range m.BuiltFrom {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Undone) > 0 {
+		for _, s := range m.Undone {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5127,6 +5158,38 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BuiltFrom = append(m.BuiltFrom, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Undone = append(m.Undone, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8245,6 +8308,42 @@ func (m *Kept) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.BuiltFrom = append(m.BuiltFrom, stringValue)
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Undone = append(m.Undone, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

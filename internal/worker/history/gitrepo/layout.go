@@ -85,7 +85,7 @@ func (r *Repository) initialize() (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	fresh := &state{trunk: trunk, cone: cone{"": true}}
+	fresh := &state{trunk: trunk, cone: cone{"": true}, superseded: r.formerTips(trunk)}
 	all, err := r.describe(fresh)
 	if err != nil {
 		return nil, err

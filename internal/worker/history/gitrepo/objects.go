@@ -214,6 +214,16 @@ func (r *Repository) treeOf(id gitformat.ID) gitformat.ID {
 	return id
 }
 
+// isCommit inflates no file.
+func (r *Repository) isCommit(id gitformat.ID) bool {
+	if r.has(loosePath(id)) {
+		kind, _ := r.kindAt(loosePath(id)) // one that cannot be read is none
+		return kind == gitformat.KindCommit
+	}
+	_, err := r.readCommit(id)
+	return err == nil
+}
+
 func (r *Repository) readCommit(id gitformat.ID) (gitformat.Commit, error) {
 	_, content, err := r.readObject(id)
 	if err != nil {

@@ -71,3 +71,21 @@ func (p *Peek) File(path string) (gitformat.Node, error) {
 	file, _ := node.Split()
 	return file, err
 }
+
+// Tip returns the commit that the working tree started from, or the zero id if the repository is not an agent's.
+func (p *Peek) Tip() gitformat.ID {
+	if p.from == nil || p.from.Checkout != nil || !p.from.has(readyPath) {
+		return gitformat.ID{}
+	}
+	return p.from.current.Load().trunk.tip().id
+}
+
+// NamesAVersion reports whether a word starts from the number of one, or from an imported tag.
+func (p *Peek) NamesAVersion(word string) bool {
+	return p.from.namesAVersion(p.from.current.Load().trunk, startOf(word))
+}
+
+// CountsBack reports whether a word names one of the trunk's commits, or counts back from the present.
+func (p *Peek) CountsBack(word string) bool {
+	return judgement{Repository: p.from, state: p.from.current.Load()}.asksForThePast(word)
+}

@@ -27,11 +27,9 @@ var sideOption = lazy.Regexp(` (--|-X ?|--strategy-option[= ])(ours|theirs) `)
 
 func (j judgement) noteReader(name string, by branch.FS, id gitformat.ID) error {
 	_, isBehind := j.superseded[id]
-	if isBehind {
-		if _, err := j.readCommit(id); err == nil { // which tells of no file
-			j.exported = j.exported || j.exports(by.Words())
-			return nil
-		}
+	if isBehind && j.isCommit(id) { // which tells of no file
+		j.exported = j.exported || j.exports(by.Words())
+		return nil
 	}
 	if j.mayBeGit(name) {
 		return nil

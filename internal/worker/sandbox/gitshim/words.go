@@ -347,6 +347,7 @@ func (c *command) addRevisions(request *gitcall.Request) error {
 			request.Spans = append(request.Spans, start, ids[start], ids[s.from], s.to, ids[s.to], ids[s.to])
 		}
 	}
+	request.Folders = c.foldersAmong(words, ids)
 	if request.OnlyPaths {
 		request.Copied = request.Paths
 	} else if c.name == "read-tree" {

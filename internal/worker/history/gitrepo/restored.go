@@ -1,0 +1,222 @@
+package gitrepo
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// A copy of the files may be kept where the repository knows nothing of it: in another repository, an archive or a patch.
+// Once the branch has been brought up to date, restoring that takes back what other runs did in between. So what comes
+// from there must keep their changes. This needs only the stores, and holds whether or not the repository is in use.
+
+// restoredFiles is what is known of such writes.
+type restoredFiles struct {
+	// mu is held while the mount waits.
+	mu sync.Mutex
+	// since is the version at which the work began. refreshed says that the branch has passed a change to what it had read.
+	since     uint64
+	refreshed bool
+	// usedGit says that the agent may know the ids of commits, and exported that it may have a patch back to one.
+	usedGit, exported bool
+	// ownCommands are the last few of /usr/bin/git that have opened the workspace's objects, and so take no such copy.
+	ownCommands []string
+	files       map[string]*restoredFile
+}
+
+// A restoredFile is one that has been written from a copy.
+type restoredFile struct {
+	// writer is the last program to change it, and from says how its state is yet to be judged.
+	writer string
+	from   origin
+	// undone is the origin of the write that took back a change, for as long as the file lacks that.
+	undone origin
+	// changes is true of the versions up to until.
+	changes *rivalChanges
+	until   uint64
+}
+
+// An origin is where a program has its bytes from.
+type origin int
+
+const (
+	fromAgent origin = iota
+	// fromPatch may change any line on purpose, so only an older state of the whole file counts.
+	fromPatch
+	fromCopy
+)
+
+// keepsChanges are the commands that merge with the files, or move them.
+var keepsChanges = strings.Fields("cherry-pick merge merge-file merge-recursive mv pull rebase rm stash")
+
+func (s *restoredFiles) originOf(name string, by branch.FS) origin {
+	isGit := name == "git" || name == gitcall.Program
+	switch {
+	case name == "patch" && s.exported:
+		return fromPatch
+	case name != "patch" && slices.Contains(unpackers, name):
+		return fromCopy
+	case !isGit || by.Words == nil:
+		return fromAgent
+	}
+	words := by.Words()
+	command, _ := splitCommand(words)
+	switch patches := command == "apply" || command == "am"; {
+	case patches && s.exported:
+		return fromPatch
+	case command == "show" || command == "cat-file": // the sandbox's git may pass on the output, having opened nothing itself
+		if !slices.ContainsFunc(words, func(word string) bool { return word == "-C" || strings.HasPrefix(word, "--git-dir") }) {
+			return fromAgent
+		}
+	case patches, name == gitcall.Program, slices.Contains(keepsChanges, command), slices.Contains(s.ownCommands, strings.Join(words, "\x00")):
+		return fromAgent
+	}
+	return fromCopy
+}
+
+func (s *restoredFiles) mayBeOutdated() bool { return s.refreshed || s.exported }
+
+// update runs body under the lock.
+func (s *restoredFiles) update(body func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	body()
+}
+
+// noteOwnCommand hears that /usr/bin/git has opened one of the workspace's objects.
+func (s *restoredFiles) noteOwnCommand(by branch.FS) {
+	const remembered = 16
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.mayBeOutdated() {
+		return
+	}
+	if command := strings.Join(by.Words(), "\x00"); !slices.Contains(s.ownCommands, command) {
+		s.ownCommands = append(s.ownCommands[max(0, len(s.ownCommands)-remembered):], command)
+	}
+}
+
+// noteRestore is NoteChange for these files. A change to any file is how such a refresh, a repair or a restart begins.
+func (r *Repository) noteRestore(by branch.FS, path string, replaces bool) error {
+	s := &r.restored
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if path == "" {
+		s.refreshed = true
+		return r.reviewRestored()
+	}
+	if !s.mayBeOutdated() || r.Checkout != nil || r.Branch.Origin() <= s.since || gitignore.InGitDir(path) {
+		return nil
+	}
+	var name string
+	if by.Program != nil {
+		name = by.Program()
+	}
+	f := s.files[path]
+	if f != nil && f.writer == name && !replaces {
+		return nil
+	}
+	from := s.originOf(name, by)
+	if f == nil {
+		if from == fromAgent || isNoPath(path) || !r.Rules().CanRead(path) {
+			return nil
+		}
+		if err := r.take(len(path) + pathBytes); err != nil {
+			return err
+		}
+		f = &restoredFile{}
+		s.files[path] = f
+	}
+	err := r.reviewRestore(path, f)
+	f.writer, f.from = name, from
+	return err
+}
+
+func (r *Repository) reviewRestored() error {
+	for path, f := range r.restored.files {
+		if f.from == fromAgent && f.undone == fromAgent {
+			continue
+		}
+		if err := r.reviewRestore(path, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reviewRestore judges the state in which the last writer has left a file.
+func (r *Repository) reviewRestore(path string, f *restoredFile) (err error) {
+	if until := r.Branch.Origin(); f.until != until {
+		if f.changes, err = r.rivalChangesTo(path, r.restored.since, until); err != nil {
+			return err
+		}
+		f.until = until
+	}
+	from := max(f.from, f.undone)
+	f.writer, f.from, f.undone = noWriter, fromAgent, fromAgent
+	if f.changes == nil {
+		return nil
+	}
+	left, isOwn, err := r.ownOutline(path)
+	switch {
+	case !isOwn || err != nil:
+	case from == fromAgent:
+		f.changes.waive(left)
+	case f.changes.isOlder(left), from == fromCopy && f.changes.areLackedBy(left):
+		f.undone = from
+	}
+	return err
+}
+
+// undoneByCopies returns the files in which a copy has taken back another run's change.
+func (r *Repository) undoneByCopies() (paths []string, err error) {
+	r.restored.update(func() {
+		err = r.reviewRestored()
+		paths = slices.DeleteFunc(slices.Collect(maps.Keys(r.restored.files)), func(path string) bool {
+			return r.restored.files[path].undone == fromAgent
+		})
+	})
+	return paths, err
+}
+
+// SaveProvenance returns what must go with the run's work even if the repository does not, and the files that copies
+// have undone.
+func (r *Repository) SaveProvenance() (saved *pb.SavedProvenance, undone []string, err error) {
+	s := &r.restored
+	s.update(func() {
+		saved = &pb.SavedProvenance{Since: s.since, Refreshed: s.refreshed, UsedGit: s.usedGit, Exported: s.exported}
+	})
+	undone, err = r.undoneByCopies()
+	return saved, undone, err
+}
+
+// RestoreProvenance takes that back.
+func (r *Repository) RestoreProvenance(saved *pb.SavedProvenance) {
+	s := &r.restored
+	s.update(func() {
+		s.since, s.refreshed = min(s.since, saved.Since), s.refreshed || saved.Refreshed
+		s.usedGit, s.exported = s.usedGit || saved.UsedGit, s.exported || saved.Exported
+	})
+}
+
+// formerTips returns, for a repository that takes the place of a lost one, the commits that the agent may have been at.
+func (r *Repository) formerTips(t *trunk) (tips map[gitformat.ID]uint64) {
+	s := &r.restored
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	tips = map[gitformat.ID]uint64{}
+	for i, next := range t.commits[1:] {
+		if former := t.commits[i]; s.usedGit && r.Checkout == nil && next.version > s.since {
+			tips[former.id] = former.version
+		}
+	}
+	s.usedGit = true
+	return tips
+}
