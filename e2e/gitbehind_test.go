@@ -26,6 +26,10 @@ func TestACopyFromBeforeARefreshUndoesNoRival(t *testing.T) {
 		{before: "git archive HEAD > /tmp/tar", after: "rm f; tar -xf /tmp/tar"},
 		{before: save, after: own + "reset --hard; echo rival >> f; sed -i /20/d f", lands: true},
 		{before: save, after: "sed -i s/rival/both/ f; " + save + edit + own + "reset --hard", lands: true},
+		{before: "sed -i s/20/mine/ f; tar -cf /tmp/tar f", after: "tar -xf /tmp/tar"},
+		{before: edit + "tar -cf /tmp/tar f; echo more >> f", after: "tar -xf /tmp/tar"},
+		{before: edit + save, after: "GIT_DIR=/tmp/own git show HEAD:f > f"},
+		{before: "cat f", after: "sed s/rival/both/ f > /tmp/f; tar -C /tmp -c f | tar -x", lands: true},
 		{before: save, after: own + "stash; " + own + "stash pop", lands: true},
 	} {
 		c.sh("seq 20 > f; rm -f new")
@@ -57,12 +61,14 @@ func TestAHeadThatLacksTheTrunksCommitsUndoesThemOnlyIfAsked(t *testing.T) {
 	for want, steps := range map[string][]string{
 		api.ReasonGitUndo: {
 			"git switch feature", "/usr/bin/git reset --hard up/feature", "git checkout HEAD~1; echo mine >> f; git commit -am Mine",
-			"git checkout HEAD~1; git switch -c fix", "git switch --orphan new",
+			"git checkout HEAD~1; git switch -c fix", "git switch --orphan new", "git switch feature; git reset --soft HEAD~1; git commit -m Again",
+			"git checkout 0000001; git switch feature",
 		},
 		"": {
 			"git switch feature; git merge --no-edit origin/main", "git switch feature; git checkout main -- f", "git checkout 0000001",
 			"git switch -c old 0000001", "git reset --hard HEAD~1", "sed -i s/rival/mine/ f; git commit -a --amend -m Mine",
-			"git checkout --orphan new; sed -i s/rival/mine/ f; git commit -am Mine",
+			"git checkout --orphan new; sed -i s/rival/mine/ f; git commit -am Mine", "git reset --hard $(git rev-parse --short=5 HEAD~1)",
+			"git switch feature; git merge --no-commit main; sed -i s/rival/mine/ f",
 		},
 	} {
 		for _, step := range steps {
@@ -85,13 +91,16 @@ func TestWorkThatIsPutAsideIsKeptAndNamed(t *testing.T) {
 		"echo mine > code; git stash":   "stash",
 		"echo mine > new; git stash -u": "stash",
 		"git switch -c side; echo mine > code; git commit -am Mine; git switch main": "side",
-		clone + "git commit -qam Mine": "build/dep",
-		clone + "true":                 "",
+		clone + "git commit -qam Mine":                                          "build/dep",
+		"git switch -d; echo mine > code; git commit -am Mine; git switch main": "[0-9a-f]{12}",
+		"echo mine > code; git add code; echo old > code":                       "index",
+		"git switch -c side; git commit --allow-empty -m Side; git switch main; echo mine > code; git merge --no-ff --no-commit --autostash side": "stash",
+		clone + "true": "",
 		"echo mine > new; git stash -u; git stash apply; git add .; git commit -m New": "",
 	} {
 		receipt := c.run("rm -f new; git add -A; git commit -q --allow-empty -m Start; " + work)
 		named := keeper.FindStringSubmatch(ended(t, receipt, api.Committed, ""))
-		if (named == nil) != (place == "") || named != nil && (named[1] != place || !strings.Contains(c.ok("diff", named[2]), "+mine")) {
+		if (named == nil) != (place == "") || named != nil && (!regexp.MustCompile("^"+place+"$").MatchString(named[1]) || !strings.Contains(c.ok("diff", named[2]), "+mine")) {
 			t.Errorf("after `%s`, got %v", work, receipt)
 		}
 	}

@@ -8,4 +8,6 @@
 
 **Fix.** The run still commits. Such work is first stored as the kept changes of a run of its own, which the receipt and the output name. An abort would have failed every agent that leaves an experiment behind.
 
+**What failed on the way.** The first version missed the autostash of an unfinished merge, and an edit that only the index had.
+
 **Test.** `TestWorkThatIsPutAsideIsKeptAndNamed`.

@@ -26,7 +26,7 @@ type restoredFiles struct {
 	refreshed bool
 	// usedGit says that the agent may know the ids of commits, and exported that it may have a patch back to one.
 	usedGit, exported bool
-	// ownCommands are the last few of /usr/bin/git that have opened the workspace's objects, and so take no such copy.
+	// ownCommands are the last few of git that have opened the workspace's objects, and so take no such copy.
 	ownCommands []string
 	files       map[string]*restoredFile
 }
@@ -50,7 +50,10 @@ const (
 	fromAgent origin = iota
 	// fromPatch may change any line on purpose, so only an older state of the whole file counts.
 	fromPatch
-	fromCopy
+	// fromArchive may be newer work that changes another run's line, so it must bring back older text.
+	fromArchive
+	// fromCheckpoint has only what the files once were, so it is enough that it lacks such a line.
+	fromCheckpoint
 )
 
 // keepsChanges are the commands that merge with the files, or move them.
@@ -62,7 +65,7 @@ func (s *restoredFiles) originOf(name string, by branch.FS) origin {
 	case name == "patch" && s.exported:
 		return fromPatch
 	case name != "patch" && slices.Contains(unpackers, name):
-		return fromCopy
+		return fromArchive
 	case !isGit || by.Words == nil:
 		return fromAgent
 	}
@@ -71,14 +74,10 @@ func (s *restoredFiles) originOf(name string, by branch.FS) origin {
 	switch patches := command == "apply" || command == "am"; {
 	case patches && s.exported:
 		return fromPatch
-	case command == "show" || command == "cat-file": // the sandbox's git may pass on the output, having opened nothing itself
-		if !slices.ContainsFunc(words, func(word string) bool { return word == "-C" || strings.HasPrefix(word, "--git-dir") }) {
-			return fromAgent
-		}
-	case patches, name == gitcall.Program, slices.Contains(keepsChanges, command), slices.Contains(s.ownCommands, strings.Join(words, "\x00")):
+	case patches, name == gitcall.Program, slices.Contains(keepsChanges, command), slices.Contains(s.ownCommands, commandKey(words)):
 		return fromAgent
 	}
-	return fromCopy
+	return fromCheckpoint
 }
 
 func (s *restoredFiles) mayBeOutdated() bool { return s.refreshed || s.exported }
@@ -90,7 +89,16 @@ func (s *restoredFiles) update(body func()) {
 	body()
 }
 
-// noteOwnCommand hears that /usr/bin/git has opened one of the workspace's objects.
+// commandKey leaves out git's own options from a command that prints a file. The sandbox's git may pass on the output of one
+// that it has given more.
+func commandKey(words []string) string {
+	if command, rest := splitCommand(words); command == "show" || command == "cat-file" {
+		words = append([]string{command}, rest...)
+	}
+	return strings.Join(words, "\x00")
+}
+
+// noteOwnCommand hears that git has opened one of the workspace's objects.
 func (s *restoredFiles) noteOwnCommand(by branch.FS) {
 	const remembered = 16
 	s.mu.Lock()
@@ -98,7 +106,7 @@ func (s *restoredFiles) noteOwnCommand(by branch.FS) {
 	if !s.mayBeOutdated() {
 		return
 	}
-	if command := strings.Join(by.Words(), "\x00"); !slices.Contains(s.ownCommands, command) {
+	if command := commandKey(by.Words()); !slices.Contains(s.ownCommands, command) {
 		s.ownCommands = append(s.ownCommands[max(0, len(s.ownCommands)-remembered):], command)
 	}
 }
@@ -169,7 +177,7 @@ func (r *Repository) reviewRestore(path string, f *restoredFile) (err error) {
 	case !isOwn || err != nil:
 	case from == fromAgent:
 		f.changes.waive(left)
-	case f.changes.isOlder(left), from == fromCopy && f.changes.areLackedBy(left):
+	case f.changes.areUndoneBy(left, from):
 		f.undone = from
 	}
 	return err

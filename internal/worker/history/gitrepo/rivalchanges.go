@@ -16,21 +16,31 @@ import (
 // newestStates is how many of a file's states are looked at, beside the first.
 const newestStates = 16
 
-// An outline is one state of a file, with the hashes of its lines. Its mode counts as a line, and a large file is one.
+// An outline is one state of a file. It has the hashes of its lines, and counts the seams at which one follows another.
+// Its mode counts as one of each, and so does all of a large file.
 type outline struct {
 	gitformat.Node
 	lines   map[uint64]bool
+	seams   map[seam]int
 	isBlank bool
+}
+
+type seam [2]uint64
+
+func (o outline) add(previous, line uint64) {
+	o.lines[line] = true
+	o.seams[seam{previous, line}]++
 }
 
 func (r *Repository) outlineOf(mode uint32, content *io.SectionReader) (o outline, err error) {
 	if mode == 0 {
 		return outline{isBlank: true}, nil
 	}
-	o = outline{gitformat.Node{Mode: gitformat.ModeOf(mode)}, map[uint64]bool{uint64(gitformat.ModeOf(mode)): true}, content.Size() == 0}
+	o = outline{gitformat.Node{Mode: gitformat.ModeOf(mode)}, map[uint64]bool{}, map[seam]int{}, content.Size() == 0}
+	o.add(0, uint64(o.Mode))
 	if content.Size() > hashedSize {
 		o.ID, err = gitformat.HashFrom(gitformat.KindBlob, content.Size(), content)
-		o.lines[xxhash.Sum64(o.ID[:])] = true
+		o.add(0, xxhash.Sum64(o.ID[:]))
 		return o, err
 	}
 	if err := r.afford(content.Size()); err != nil {
@@ -39,9 +49,13 @@ func (r *Repository) outlineOf(mode uint32, content *io.SectionReader) (o outlin
 	text := make([]byte, content.Size())
 	_, err = io.ReadFull(content, text)
 	o.ID = gitformat.Hash(gitformat.KindBlob, text)
+	var previous uint64
 	for line := range bytes.Lines(text) {
-		o.lines[xxhash.Sum64(bytes.TrimSuffix(line, []byte("\n")))] = true
+		hash := xxhash.Sum64(bytes.TrimSuffix(line, []byte("\n")))
+		o.add(previous, hash)
+		previous = hash
 	}
+	o.add(previous, 0)
 	return o, err
 }
 
@@ -79,6 +93,8 @@ type rivalChanges struct {
 	older map[gitformat.Node]bool
 	// lines has true for each that they added, and false for each that they removed.
 	lines map[uint64]bool
+	// seams has how many are left of each that they parted.
+	seams map[seam]int
 }
 
 // rivalChangesTo returns nil if a file is the same at two versions. Where `retain` has left no older state, all of it counts as new.
@@ -99,19 +115,29 @@ func (r *Repository) rivalChangesTo(path string, since, until uint64) (*rivalCha
 		return nil, nil
 	}
 	landed, err := r.storedOutline(path, newest)
-	changes := &rivalChanges{map[gitformat.Node]bool{}, map[uint64]bool{}}
+	changes := &rivalChanges{map[gitformat.Node]bool{}, map[uint64]bool{}, map[seam]int{}}
+	if dropped, found := r.Branch.DroppedFile(path); found { // the run's own state from before them
+		if own := (gitformat.Node{Mode: gitformat.ModeOf(dropped.Mode), ID: gitformat.Hash(gitformat.KindBlob, dropped.Body.GetInline())}); own != landed.Node {
+			changes.older[own] = true
+		}
+	}
 	for i := 0; err == nil && i < len(earlier); i++ {
 		var before outline
 		before, err = r.storedOutline(path, earlier[i])
 		changes.add(before, landed)
 	}
 	const lineBytes = 32
-	return changes, errors.Join(err, r.take(lineBytes*len(changes.lines)))
+	return changes, errors.Join(err, r.take(lineBytes*(len(changes.lines)+len(changes.seams))))
 }
 
 func (c *rivalChanges) add(before, after outline) {
 	if before.Node != after.Node {
 		c.older[before.Node] = true
+	}
+	for at, count := range before.seams {
+		if count > after.seams[at] {
+			c.seams[at] = after.seams[at]
+		}
 	}
 	for _, side := range []outline{before, after} {
 		for line := range side.lines {
@@ -127,16 +153,20 @@ func (c *rivalChanges) waive(own outline) {
 	if !own.isBlank {
 		delete(c.older, own.Node)
 		maps.DeleteFunc(c.lines, func(line uint64, wanted bool) bool { return own.lines[line] != wanted })
+		for at, count := range c.seams {
+			c.seams[at] = max(count, own.seams[at])
+		}
 	}
 }
 
-func (c *rivalChanges) isOlder(file outline) bool { return c.older[file.Node] }
-
-func (c *rivalChanges) areLackedBy(file outline) bool {
-	for line, wanted := range c.lines {
-		if file.lines[line] != wanted {
-			return true
-		}
+// areUndoneBy judges a state by where it came from.
+func (c *rivalChanges) areUndoneBy(file outline, from origin) bool {
+	undone := c.older[file.Node]
+	for at, count := range c.seams {
+		undone = undone || from >= fromArchive && file.seams[at] > count
 	}
-	return false
+	for line, wanted := range c.lines {
+		undone = undone || from == fromCheckpoint && file.lines[line] != wanted
+	}
+	return undone
 }

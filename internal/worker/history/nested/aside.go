@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -15,7 +16,7 @@ import (
 
 // Work that was put aside
 //
-// What is only in a stash, a side branch or an ignored clone's commits may be an experiment, so it stops no run. It is kept.
+// What is only in a stash, a side branch, the index or an ignored clone's commits may be an experiment, so it stops no run. It is kept.
 
 // Aside returns those edits, as kept changes that do not fit, and the names of the places that they are in.
 // Some from Outside go with them. afford hears of the size of each before it is copied.
@@ -66,10 +67,32 @@ func (j *judge) judgeAside() error {
 		if err := j.judgeTip(tip.id); err != nil {
 			return err
 		}
-		for i := earlier; j.IsLinked() && i < len(j.edits); i++ {
-			name := strings.TrimPrefix(strings.TrimPrefix(tip.name, "refs/"), "heads/")
-			j.edits[i].Tree, j.edits[i].Path = name, name+j.edits[i].Path
+		j.nameEdits(earlier, strings.TrimPrefix(strings.TrimPrefix(tip.name, "refs/"), "heads/"))
+	}
+	return j.judgeIndex()
+}
+
+// judgeIndex finds what is staged in the workspace, where the file is as HEAD has it. Any other is the agent's later version.
+func (j *judge) judgeIndex() error {
+	if !j.IsLinked() {
+		return nil
+	}
+	defer j.nameEdits(len(j.edits), "index")
+	for _, entry := range j.staged(gitcall.Index) {
+		landing, _, err := j.landing(entry.Path)
+		if err == nil && landing.Node == j.fileIn(j.headID, entry.Path).Node {
+			err = j.judgeFile(entry.Path, side{Node: entry.Node, in: j.repository}, []gitformat.ID{j.headID})
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// nameEdits says where the workspace's repository has those from some position on.
+func (j *judge) nameEdits(from int, place string) {
+	for i := from; j.IsLinked() && i < len(j.edits); i++ {
+		j.edits[i].Tree, j.edits[i].Path = place, place+j.edits[i].Path
+	}
 }

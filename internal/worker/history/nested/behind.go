@@ -3,6 +3,7 @@ package nested
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -29,21 +30,24 @@ func Behind(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) (u
 	workspace := r.openWorkspace()
 	j := judge{repository: workspace, workspace: workspace}
 	bases := j.basesOf(j.head())
-	if slices.Contains(bases, tip) || j.askedFor(bases) {
+	merging := j.basesOf(parseID(string(j.file(j.GitDir + "/MERGE_HEAD"))))
+	if slices.Contains(bases, tip) || slices.Contains(merging, tip) || len(bases) > 0 && j.askedFor() {
 		return nil, r.failure()
 	}
-	// Without a common commit, git has replaced the files, or else HEAD is an orphan that the agent has made of them.
-	isOrphan := len(bases) == 0 && (j.head() == gitformat.ID{} || len(j.logged(j.GitDir+"/logs/HEAD", starting)) > 0)
-	if len(bases) == 0 {
-		bases = []gitformat.ID{{}}
-	}
 	changed, err := b.ChangedFiles()
+	if len(bases) == 0 {
+		// Git has replaced the files with another project's, or with none, unless the agent has made an orphan of them.
+		isOrphan := j.head() == gitformat.ID{} || len(j.logged(j.GitDir+"/logs/HEAD", starting)) > 0
+		if bases = []gitformat.ID{{}}; isOrphan && j.keepsAnyFile(tip, changed) {
+			return nil, cmp.Or(err, r.failure())
+		}
+	}
 	for i := 0; err == nil && i < len(changed); i++ {
 		var landing side
 		landing, _, err = j.ownSide(changed[i])
 		landed := j.fileIn(tip, changed[i])
 		isKept := func(base gitformat.ID) bool { return j.has(landing, j.fileIn(base, changed[i]), landed) }
-		if (!isOrphan || landing.Mode == 0) && !slices.ContainsFunc(bases, isKept) {
+		if !slices.ContainsFunc(bases, isKept) {
 			undone = append(undone, changed[i])
 		}
 	}
@@ -69,33 +73,46 @@ func (r *repository) basesOf(id gitformat.ID) (bases []gitformat.ID) {
 	return bases
 }
 
-// askedFor reports whether the agent has gone back to one of some commits on purpose.
-func (r *repository) askedFor(bases []gitformat.ID) bool {
-	for _, path := range r.GitFiles {
-		if !strings.HasPrefix(path, r.GitDir+"/logs/") {
+// askedFor reports whether HEAD has come to where it is from the present, by steps that all asked for the past.
+func (r *repository) askedFor() bool {
+	asked, branches := true, map[string]bool{"origin/main": true}
+	for name := range r.refs {
+		if branch, isOne := strings.CutPrefix(name, "refs/heads/"); isOne {
+			start := branchStart().FindSubmatch(r.file(r.CommonDir + "/logs/" + name))
+			branches[branch] = start != nil && r.trunk.NamesAVersion(string(start[1]))
+		}
+	}
+	log := logLine().FindAllSubmatch(r.file(r.GitDir+"/logs/HEAD"), -1)
+	for _, line := range log {
+		from, to, step := parseID(string(line[1])), parseID(string(line[2])), destination().FindStringSubmatch(string(line[3]))
+		if step == nil || from == to {
 			continue
 		}
-		for _, line := range logLine().FindAllSubmatch(r.file(path), -1) {
-			from, to := parseID(string(line[1])), parseID(string(line[2]))
-			isBase := func(id gitformat.ID) bool { return slices.Contains(bases, id) }
-			if r.asksForThePast(from, string(line[3])) && slices.ContainsFunc(r.basesOf(to), isBase) {
-				return true
-			}
+		left, word, before := step[1], step[2], r.basesOf(from)
+		asked = asked || slices.Contains(before, r.trunk.Tip())
+		if left != "" { // a checkout is only a visit, whereas a reset or a rebase rewrites the branch
+			branches[left], asked = asked, false
 		}
+		keepsBase := slices.ContainsFunc(r.basesOf(to), func(id gitformat.ID) bool { return slices.Contains(before, id) })
+		asked = r.trunk.NamesAVersion(word) || branches[word] || asked && (keepsBase || r.isTrunks(to) && countsBack(word, to))
 	}
-	return false
+	return asked && len(log) > 0
 }
 
-// asksForThePast judges what a reflog says was done. A checkout is a visit unless it names a version. To reset, rebase
-// or amend is to rewrite the branch, which is meant if it counts back or names one of the trunk's commits.
-func (r *repository) asksForThePast(from gitformat.ID, action string) bool {
-	if strings.HasPrefix(action, "commit (amend)") {
-		return r.isTrunks(from)
-	}
-	named := destination().FindStringSubmatch(action)
-	if named == nil {
-		return false
-	}
-	rewrites := strings.HasPrefix(action, "reset") || strings.HasPrefix(action, "rebase")
-	return r.trunk.NamesAVersion(named[1]) || rewrites && r.trunk.CountsBack(named[1])
+// countsBack reports whether a word gives a commit by its id, or by counting from one of the run's branches or the trunk.
+func countsBack(word string, id gitformat.ID) bool {
+	start, _, counts := strings.Cut(strings.ReplaceAll(word, "^", "~"), "~")
+	return strings.HasPrefix(id.String(), word) || counts && (start == "origin/main" || !strings.Contains(start, "/"))
+}
+
+// keepsAnyFile reports whether any file of a commit is left, given the sorted ones that have changed.
+func (j *judge) keepsAnyFile(commit gitformat.ID, changed []string) bool {
+	errKept := errors.New("a file is left")
+	return errors.Is(j.eachDifference("", j.rootOf(commit), gitformat.ID{}, func(name string) error {
+		_, isChanged := slices.BinarySearch(changed, name)
+		if mode, _, _ := j.ownFile(name); j.fileIn(commit, name).Mode != 0 && (!isChanged || mode != 0) {
+			return errKept
+		}
+		return nil
+	}), errKept)
 }
