@@ -5,6 +5,7 @@
 # Does happen: the full sequencer's "nothing new" resets its count of "trimmed" answers, so it never orders a copy. It is `up`, and stays behind for good,
 # however many reads ask it for the head.
 # CONTROL=1: that sequencer is dead instead of full.
+# Lane: quiet
 # Takes: 140 s
 . "$(dirname "$0")/../lib.sh"
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$LIB python3 - <<'PY'

@@ -120,10 +120,10 @@ func checkLimits(spec *api.RunSpec, tenant *api.Tenant) error {
 
 func hasNUL(text string) bool { return strings.IndexByte(text, 0) >= 0 }
 
-// checkLineEnds refuses a check whose script has a carriage return. A shell takes that for part of a word, so a gate can pass everything.
+// checkLineEnds refuses a check whose script was saved with carriage returns.
 func checkLineEnds(what string, argv []string) error {
-	if strings.Contains(access.ScriptOf(argv), "\r") {
-		return invalid("%s has a carriage return, which a shell takes for no line end: save it with LF and not CRLF, and write a wanted one as $(printf '\\r')", what)
+	if !slices.Equal(access.WithLineFeeds(argv), argv) {
+		return invalid("a line of %s ends in a carriage return, which a shell takes for part of a word: save it with LF, and not CRLF", what)
 	}
 	return nil
 }

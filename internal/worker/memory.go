@@ -28,6 +28,9 @@ func branchMemory(memory int64) int64 {
 // The runs that wait for their checks may hold this part of that, so that those which work can still borrow.
 const waitersPerBranches = 4
 
+// listingMemory is what branches' listings may take. It only keeps the worker alive: they count as their tenant's memory long before.
+func listingMemory(memory int64) int64 { return memory / 2 }
+
 // cacheBytes is the memory for cached entries and file content.
 func cacheBytes(memory int64) int64 { return min(2<<30, memory/5) }
 
@@ -48,6 +51,7 @@ func (w *worker) fit(memory int64) {
 	w.admission.SetInputRoom(inputBytes(memory))
 	w.admission.SetWaitingRoom(branchMemory(memory) / waitersPerBranches)
 	w.branchMemory.Resize(branchMemory(memory))
+	w.branchMemory.Listings().Resize(listingMemory(memory))
 }
 
 // A cacheSize follows the worker's memory, and gives way to its runs.
@@ -81,7 +85,8 @@ func (w *worker) shareMemory(ctx context.Context) {
 	groups := w.runner.Groups()
 	claim := func(tenant string) cgroup.Claim {
 		settings, _ := w.sequencer.Settings(ctx, 0) // it does not wait, so it cannot fail
-		return cgroup.Claim{Weight: settings.Tenants[tenant].GetWeight(), HeapBytes: w.branchMemory.For(tenant).Held()}
+		share := w.branchMemory.For(tenant)
+		return cgroup.Claim{Weight: settings.Tenants[tenant].GetWeight(), HeapBytes: share.Held() + share.Listings().Held()}
 	}
 	var failed bool
 	caches := &cacheSize{w, cacheBytes(groups.MemoryBytes())}
@@ -98,7 +103,8 @@ func (w *worker) shareMemory(ctx context.Context) {
 	for rest := time.Duration(0); groups.Enabled() && sleep.For(ctx, rest); {
 		outer.follow(ctx)
 		var err error
-		if rest, err = groups.ShareMemory(w.branchMemory.Used(), claim); err != nil && !failed && ctx.Err() == nil {
+		held := w.branchMemory.Used() + w.branchMemory.Listings().Used()
+		if rest, err = groups.ShareMemory(held, claim); err != nil && !failed && ctx.Err() == nil {
 			w.node.Log.Warn("cannot share memory among tenants", "error", err)
 		}
 		rest = sleep.OnBeat(rest, admission.TickInterval)

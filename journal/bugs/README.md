@@ -1071,3 +1071,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An unpopped stash was lost](unpopped-stash-is-lost.md) | git | fixed |
 | [A commit off `main` was lost](commit-off-main-is-lost.md) | git | fixed |
 | [A comparison of two folders was no read](comparison-of-two-folders-is-no-read.md) | git | fixed |
+| [A case could not trim the log in time on a busy machine](trimming-case-is-too-slow-when-busy.md) | tests | fixed |
+| [A restored queue failed its case once](restored-queue-failed-once.md) | archive | seen once, and not traced |

@@ -133,8 +133,7 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 	failures := []error{b.restoreUse(ctx, cluster)}
 	for _, tenant := range b.manifest.Tenants {
 		b.pauseUntilSecrets(tenant)
-		mendLineEnds(tenant.RequiredCheck)
-		mendLineEnds(tenant.CheckSetup)
+		tenant.RequiredCheck, tenant.CheckSetup = access.WithLineFeeds(tenant.RequiredCheck), access.WithLineFeeds(tenant.CheckSetup)
 		if _, err := cluster.SetTenant(ctx, tenant); err != nil {
 			failures = append(failures, fmt.Errorf("the data is restored, but give tenant %s its settings again: %w", tenant.Name, err))
 			// Its queued runs must not start without its checks and prefixes.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 // The entries for work that has not landed: the queue's values, and runs' snapshots.
@@ -114,11 +113,4 @@ func (b *Backup) eachNamed(name string, visit func(records map[string]string, da
 		}
 		return visit(header.PAXRecords, data)
 	})
-}
-
-// mendLineEnds gives a check's script the line ends that were meant. Release 0.6 took carriage returns, which are now refused.
-func mendLineEnds(argv []string) {
-	if script := access.ScriptOf(argv); script != "" {
-		argv[slices.Index(argv, script)] = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(script)
-	}
 }

@@ -11,9 +11,9 @@ func (s *space) holdListing(listing []*pb.Entry) error {
 	for _, listed := range listing {
 		size += int64(len(listed.Name) + listedBytes)
 	}
-	err := s.affordNames(size)
+	err := s.share.Listings().Take(size)
 	if err == nil {
-		s.names += size
+		s.listed += size
 	}
 	return err
 }

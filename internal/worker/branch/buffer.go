@@ -36,6 +36,7 @@ type space struct {
 	memory, drafts, retained, values int64
 	searches                         int64 // of their results
 	names                            int64 // of its entries
+	listed                           int64 // of its listings, which have a share of their own
 	dropped                          int64 // of the copies of dropped writes
 	waiting                          int64 // that queries have afforded, and need once a store answers
 	unfetched                        int64 // of drafts, the bases of partial ones
@@ -99,6 +100,8 @@ func (s *space) allocate() (offset int64, err error) {
 }
 
 func (s *space) close() {
+	s.share.Listings().Give(s.listed)
+	s.listed = 0
 	for draft := range s.shared {
 		s.dropBase(draft)
 	}

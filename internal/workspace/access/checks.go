@@ -12,7 +12,7 @@ func (r Rules) Checks(spec *api.RunSpec) (own, required []string) {
 		return nil, nil
 	}
 	if !r.Operator || AppliesKept(spec) || spec.GetApply().GetRun() != "" { // an import names the run whose review it has
-		required = r.Tenant.GetRequiredCheck()
+		required = WithLineFeeds(r.Tenant.GetRequiredCheck()) // release 0.6 stored any
 	}
 	return cmp.Or(spec.GetApply(), spec.GetAutoApply()).GetCheck(), required
 }

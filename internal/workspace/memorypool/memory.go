@@ -22,6 +22,8 @@ type Pool struct {
 	size  atomic.Int64
 	work  work
 	ropes ropes
+	// listings is counted apart, since it may be far larger than the rest, and must not crowd that out.
+	listings *Pool
 
 	mu    sync.Mutex
 	total int64
@@ -31,6 +33,8 @@ type Pool struct {
 // NewPool returns an empty pool.
 func NewPool(size int64) *Pool {
 	p := &Pool{held: map[string]int64{}, ropes: ropes{byTenant: map[string]*rope.Tally{}}}
+	p.listings = &Pool{held: map[string]int64{}}
+	p.listings.Resize(size)
 	p.work.parts = semaphore.NewWeighted(workParts)
 	p.Resize(size)
 	return p
@@ -38,6 +42,14 @@ func NewPool(size int64) *Pool {
 
 // Resize applies to what is taken from now on.
 func (p *Pool) Resize(size int64) { p.size.Store(size) }
+
+// Listings returns the pool for the names in directories that branches have listed. It starts with the same size.
+func (p *Pool) Listings() *Pool {
+	if p == nil {
+		return nil
+	}
+	return p.listings
+}
 
 // Used returns how much is taken.
 func (p *Pool) Used() int64 {
@@ -54,6 +66,9 @@ type Share struct {
 
 // For returns a tenant's share.
 func (p *Pool) For(tenant string) Share { return Share{p, tenant} }
+
+// Listings returns the same tenant's share of the pool's Listings.
+func (s Share) Listings() Share { return s.pool.Listings().For(s.tenant) }
 
 // Held returns how much the tenant has taken.
 func (s Share) Held() int64 {
