@@ -43,6 +43,7 @@ m() { by mirror "$URL/h" --once "$@"; }
 push() { r pull -q --no-rebase --no-edit; commit "$1"; r push -q; }
 offer() { h for-each-ref --sort=-committerdate --format='%(refname:short)' 'refs/heads/branchyard-*'; }
 equal() { rm -rf w g; mkdir w; by export w; git clone -q "$HOST/h" g; diff -r -x .git g "w/${1:-}"; h fsck --strict; }
+settle() { unmoved fails rewritten m; eval "by $(m | sed -n 's/.*run .branchyard \(.*\)..$/\1/p')"; m; }
 unmoved() { was=$(h rev-parse main); "$@"; is "$was" h rev-parse main; }
 outrun() { by retain 1; old=$(by head --json | grep -o '"version":[0-9]*' | cut -d: -f2); while by ls --at "$old" >/dev/null; do by counter add n 1; sleep 0.5; done; }
 `
@@ -77,6 +78,24 @@ var mirrorCases = map[string]string{
 		unmoved fails rewritten m; is '' offer
 		eval "by $(m | sed -n 's/.*run .branchyard \(.*\)..$/\1/p')"; m; equal; is 'a b' by ls; is '1 2' h show main:a main:b
 		is '' h log -S secret main`,
+	"a forced push from a stale clone": `m; stale=$(r rev-parse HEAD); land 'echo 1 > early'; m; push 'echo secret | tee c >> early'; m
+		r reset -q --hard "$stale"; commit 'echo 1 > a'; r push -qf; settle; equal; is 'a b early' by ls; is '1 1' h show main:a main:early`,
+	"copies of a run's commit": `push 'echo secret > c'; m; land 'echo 1 > old'; m; r pull -q; land 'mv old new'
+		r rebase -q --onto HEAD~2 HEAD~; r push -qf; settle; equal; is 'a b new' by ls
+		push 'echo 1 > a'; m; land 'echo 1 > old'; m; r pull -q; land 'rm old'
+		r commit -q --amend -m Reworded -m "$(r log -1 --format=%b)"; r push -qf; m; equal; is 'a b new' by ls`,
+	"a forced push that drops a person's import": `m; push 'echo secret > c'; by import r; m
+		for file in d e; do r reset -q --hard HEAD^; commit "echo secret > $file"; r push -qf; settle; equal; is "a b $file" by ls; done`,
+	"a dropped commit that comes back": `m; push 'echo 1 > c'; m; dropped=$(r rev-parse HEAD); r reset -q --hard HEAD^; commit 'echo 1 > d'; r push -qf
+		settle; r merge -q --no-edit "$dropped"; r push -q; unmoved m; equal; is 'a b c d' by ls`,
+	"a revert of a person's import": `m; push 'echo 1 > c'; by import r --id plain; m; by revert plain; push 'echo 1 > d'; m; equal; is 'a b d' by ls`,
+	"a queued run after a restore": `m; by run --queue --id q -- sh -c 'branchyard message receive go --wait 5m >> a'; by backup old
+		by message send go now; by run --id q -- true; m; by down
+		export BRANCHYARD_DIR=$SECOND; by up --sequencers 1 --stores 1 --gateways 1 --workers 1; by restore old; unmoved fails '(run q)' m
+		by message send go now; by run --id q -- true; unmoved fails '(run q)' m`,
+	"a restore inside a squash": `m; land 'echo 1 > old; echo 1 > a'; by backup old; land 'mv old new; echo 0 > a'; m --squash-above 1; by down
+		export BRANCHYARD_DIR=$SECOND; by up --sequencers 1 --stores 1 --gateways 1 --workers 1; by restore old
+		land 'echo 1 > b'; m; equal; is 'a b new' by ls; is '0 1' h show main:a main:b`,
 	"a deleted branch": `m; land 'echo 1 > a'; h update-ref -d refs/heads/main; fails rewritten m; is '' h branch
 		r push -q origin main; m; equal; is 1 by cat a`,
 	"what git adds to files": `commit 'printf "*.txt text\n*.bin filter=lfs\n" > .gitattributes; mkdir lib'

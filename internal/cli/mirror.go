@@ -37,7 +37,7 @@ While it is blocked, it gives one of these reasons:
     do. The operator's import of a clone needs no check, unless it has a run's review.
   - rewritten: a forced push or a deletion dropped a person's commit. Push it back, or run the printed import to drop it
     from the workspace too.
-  - lost_runs: after a restore from an archive, the branch has commits of runs that the cluster has lost. Follow the
+  - lost_runs: after a restore, the branch has commits of runs that the cluster has lost. Follow the
     printed steps.
   - unrelated: the directory holds another repository. Check the URL and --prefix.`,
 		Example: "  branchyard mirror git@example.com:acme/shop.git\n" +

@@ -134,7 +134,7 @@ func (g *gateway) findReview(ctx context.Context, who *caller, run string, ended
 			return nil, err
 		}
 	}
-	if isLost && !acceptLost {
+	if isLost && !acceptLost && exported != access.NoReviewedFiles {
 		return nil, invalid("the revision has the review of run %q, which `retain` or a restore has forgotten, so it may have landed already, or have had "+
 			"more than files: if it has landed, leave its commit out, and otherwise import with --accept-lost-runs", run)
 	} else if !isKnown || end.KeptChanges == nil || receipt.Reason == api.ReasonSnapshot {

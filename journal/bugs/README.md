@@ -1073,3 +1073,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A comparison of two folders was no read](comparison-of-two-folders-is-no-read.md) | git | fixed |
 | [A case could not trim the log in time on a busy machine](trimming-case-is-too-slow-when-busy.md) | tests | fixed |
 | [A restored queue failed its case once](restored-queue-failed-once.md) | archive | seen once, and not traced |
+| [The mirror deleted a commit that came back](mirror-deletes-a-commit-that-came-back.md) | git | fixed |
+| [The mirror undid a revert](mirror-undoes-a-revert.md) | git | fixed |
+| [After a restore, the mirror repeated a queued run](mirror-repeats-a-queued-run-after-restore.md) | git | fixed |

@@ -271,8 +271,8 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	}
 	// The bases came from the notes, and another import may have brought some of the same commits.
 	header.ContextReads = slices.Compact([]string{access.GitImports, space + access.GitImports, access.GitSubmodules})
-	if i.options.mirrored {
-		last, _ := json.Marshal(lastMirrored{Revision: i.revision, Bases: bases}) // strings always encode
+	if i.options.mirrored || i.options.Drop && space == "" {
+		last, _ := json.Marshal(lastMirrored{Revision: i.revision, Bases: n.Bases}) // strings always encode
 		put(access.GitMirrored+dir, last)
 	}
 	if n.Sent, err = i.fingerprintsIfChecked(p, message); err != nil {

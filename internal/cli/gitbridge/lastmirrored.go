@@ -108,8 +108,9 @@ func (c *Comparison) NoteTip() (*api.Receipt, error) {
 		return nil, err
 	}
 	key := api.QuotePath(access.GitMirrored + i.prefix)
-	value, _ := json.Marshal(lastMirrored{Revision: i.revision}) // strings always encode
-	result, err := i.Import(i.ctx, &api.ImportHeader{            // as the token's own, so that the operator's needs no check
+	value, _ := json.Marshal(lastMirrored{Revision: i.revision, Bases: n.Bases}) // strings always encode
+	// It names no tenant, so that the operator's needs no check.
+	result, err := i.Import(i.ctx, &api.ImportHeader{
 		Message: fmt.Sprintf("Note that the mirrored branch has commit %.12s", i.revision),
 		Base:    &i.head, Context: []*api.ContextEntry{{Key: key, Value: value}}, ContextReads: []string{key},
 	}, func(func(client.File, error) bool) {})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli/backup"
 )
 
@@ -13,6 +14,7 @@ import (
 //
 // A repository may have exports of versions that came after the one to which an archive was restored. The cluster has no
 // receipts for their runs, so it would run those ids again. No import brings their changes unless it is told to.
+// After a backup's restore that holds for a run whose id is in use again, as it is if the backup had it queued.
 // See journal/bugs/mirror-repeats-lost-runs.md.
 
 // namedLostRuns bounds an error's length.
@@ -36,8 +38,9 @@ func (e *LostRunsError) Error() string {
 
 // checkLostRuns looks at the commits that the revision has since its bases.
 func (i *importer) checkLostRuns(bases []string) error {
+	origins, originsErr := i.origins()
 	continued, err := i.continued()
-	if err != nil || len(continued) == 0 || i.options.AcceptLostRuns {
+	if err = errors.Join(originsErr, err); err != nil || len(origins)+len(continued) == 0 || i.options.AcceptLostRuns {
 		return err
 	}
 	history, historyErr := i.laterHistory()
@@ -52,7 +55,14 @@ func (i *importer) checkLostRuns(bases []string) error {
 			return err
 		}
 		e := parseClaim(id, raw)
-		later := slices.ContainsFunc(continued, func(o backup.Origin) bool { return o.Cluster == e.cluster && e.version > o.Version })
+		isAfter := func(o backup.Origin) bool { return o.Cluster == e.cluster && e.version > o.Version }
+		later := slices.ContainsFunc(continued, isAfter)
+		if run := trailer(string(raw), runTrailer); !later && run != "" && slices.ContainsFunc(origins, isAfter) {
+			_, err := i.GetRun(i.ctx, run, false)
+			if later = err == nil; !later && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrInvalid) {
+				return err
+			}
+		}
 		if !later || history != "" && e.history == history {
 			continue
 		}

@@ -3,7 +3,6 @@ package gitbridge
 import (
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,14 +89,6 @@ type mentioner struct {
 	// isCopy is false of a merge, and of an export as it was written. It is true of a review.
 	isCopy  bool
 	changes func() (map[string]pathChange, error)
-}
-
-// changesIn returns its changes to the paths that a plan changes.
-func (c *mentioner) changesIn(p *plan) (map[string]pathChange, error) {
-	changes, err := c.changes()
-	changes = maps.Clone(changes)
-	maps.DeleteFunc(changes, func(path string, _ pathChange) bool { _, planned := p.after[path]; return !planned })
-	return changes, err
 }
 
 // eachMention visits those in the revision's commits since the bases that have some trailer, oldest first.

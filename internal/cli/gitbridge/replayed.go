@@ -64,13 +64,13 @@ func (i *importer) checkReplays(bases []string, p *plan) error {
 		return nil
 	}
 	return i.eachReplay(bases, func(c *mentioner, m mention, kept bool) error {
-		changes, err := c.changesIn(p)
+		changes, err := c.changes()
 		if err != nil {
 			return err
 		}
 		for _, path := range slices.Sorted(maps.Keys(changes)) {
-			change := changes[path]
-			if file := i.files[path]; kept && file != nil && file.Version <= m.version {
+			change, file := changes[path], i.files[path]
+			if _, isPlanned := p.after[path]; !isPlanned || kept && file != nil && file.Version <= m.version {
 				continue
 			} else if kept { // so an amendment can be told from the version's own change
 				if change.after, err = i.entryAt(path, m.version); err != nil {

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// An import of an older revision from a newer base is a rollback. As with a revert, the notes of what it undoes go too.
+// An import of an older revision from a newer base is a rollback, and so is one that drops commits.
+// As with a revert, the notes of what it undoes go too.
 
 // rolledBack returns the imported revisions that a rollback undoes, of those with notes in a space.
 // It also returns the keys of those notes, and of the parts that go with them.
@@ -14,7 +15,7 @@ func (i *importer) rolledBack(bases []string, space string) (undone, keys []stri
 	if i.options.Base == "" {
 		return nil, nil, nil
 	}
-	if back, err := i.repo.isAncestor(i.revision, bases[0]); !back {
+	if back, err := i.repo.isAncestor(i.revision, bases[0]); !back && !i.options.Drop || err != nil {
 		return nil, nil, err
 	}
 	commits, err := i.repo.revList(bases[0], []string{i.revision})

@@ -164,8 +164,10 @@ func (i *importer) ours(path string, base, theirs entry) (entry, error) {
 type plan struct {
 	// before and after are the workspace's entries at the paths that change.
 	before, after map[string]entry
-	conflicts     []string
-	unchanged     uint64
+	// theirs is the revision's tree.
+	theirs    tree
+	conflicts []string
+	unchanged uint64
 	// read has the manifests and lockfiles on which the outcome rests.
 	read []string
 	// projectDirs has the directories of the workspace in which another would change it.
@@ -177,7 +179,7 @@ type plan struct {
 func (p *plan) changeOf(path string) pathChange { return pathChange{p.before[path], p.after[path]} }
 
 func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) {
-	p := &plan{before: map[string]entry{}, after: map[string]entry{}, projectDirs: map[string]bool{}}
+	p := &plan{theirs: theirs, before: map[string]entry{}, after: map[string]entry{}, projectDirs: map[string]bool{}}
 	var goneFromBoth []string
 	equal := &equalChanges{i, bases, base, theirs}
 	for _, path := range changedPaths(base, theirs) {

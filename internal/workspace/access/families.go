@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"strings"
 )
 
@@ -15,6 +16,9 @@ func AppliedMarker(serial uint64) string { return fmt.Sprintf("%sapplied/%d", Ma
 // time by which that run had ended, and the version of the export that the import builds on, or 0 if it has changes of
 // that run's which the export lacks.
 const ReviewedTrailer = "Reviewed-Run: %q %d %d\n"
+
+// NoReviewedFiles stands for that version if the import changes none of the run's files.
+const NoReviewedFiles uint64 = math.MaxUint64
 
 // AcceptedLostRunsTrailer says that an import with reviews is to land even if the cluster has forgotten such a run.
 const AcceptedLostRunsTrailer = "Accepted-Lost-Runs: yes\n"
