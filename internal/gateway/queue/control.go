@@ -117,7 +117,7 @@ func (t *scheduler) retry(ctx context.Context, c *campaign, o order) error {
 		if !more {
 			return err
 		}
-		if err := t.chooseTries(ctx, unnamed, tries); err != nil {
+		if err := t.chooseTries(ctx, c, unnamed, tries); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -60,28 +59,4 @@ func (t *scheduler) claim(ctx context.Context, count int, id func(int) string) (
 		t.claims.held = slices.DeleteFunc(t.claims.held, func(c *claim) bool { return c == wanted })
 		close(wanted.released)
 	}, nil
-}
-
-// chooseTries gives each of some failed runs the first of its further tries whose id no other run has.
-func (t *scheduler) chooseTries(ctx context.Context, runs []schedule.Run, tries schedule.Tries) error {
-	for some := range slices.Chunk(runs, idsPerFind) {
-		for len(some) > 0 {
-			byID := make(map[string]schedule.Run, len(some))
-			for _, run := range some {
-				for queued := true; queued; _, queued = t.queuedIn(run.ID) {
-					run.ID, tries[run.Number] = schedule.NextTry(run.ID)
-				}
-				byID[run.ID] = run
-			}
-			found, err := t.cluster.Find(ctx, t.tenant, slices.Sorted(maps.Keys(byID)))
-			if err != nil {
-				return err
-			}
-			some = nil
-			for _, taken := range found {
-				some = append(some, byID[taken.ID])
-			}
-		}
-	}
-	return nil
 }
