@@ -13,7 +13,6 @@ restore() {
 up; must by down; must cp -a "$BRANCHYARD_DIR/data" blank; must by up
 must git init --bare host
 send first; archive_to one; restore
-must by archive "$URL" --forget
 send restored; archive_to two; send lost; restore
 must git clone host person
 by import person --prefix other 2>refusal && fail "it imported a lost run"

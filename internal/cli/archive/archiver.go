@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -47,6 +48,9 @@ type Archiver struct {
 	NewBase bool
 
 	*shelf
+	// naming guards id, and is held until the cluster has heard a note that has it.
+	naming sync.Mutex
+	id     string
 }
 
 // NewArchiver returns one with the usual settings.
@@ -104,18 +108,18 @@ func (a *Archiver) put(ctx context.Context, name string, volume *pb.ArchiveVolum
 
 // note tells the cluster of the archive, and returns the cluster's position.
 func (a *Archiver) note(ctx context.Context, note *api.ArchiveNote) (*pb.ArchivePosition, error) {
-	note.Url = a.bucket.String()
+	a.naming.Lock()
+	defer a.naming.Unlock()
 	for answer := a.newSink(ctx, ""); ; {
 		err := a.persist(ctx, func() error {
+			if err := a.identify(ctx); err != nil {
+				return err
+			}
+			note.Url = a.nameWith(a.id)
 			return a.Cluster.NoteArchive(ctx, note, answer)
 		})
 		if !errors.Is(err, errCollected) { // or the head has moved on since the leader gave it
 			return answer.position, err
 		}
 	}
-}
-
-// Forget has a cluster keep nothing more for an archive, whose objects stay.
-func Forget(ctx context.Context, cluster Cluster, archive bucket.Bucket) error {
-	return cluster.NoteArchive(ctx, &api.ArchiveNote{Url: archive.String(), Forget: true}, &sink{})
 }

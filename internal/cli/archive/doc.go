@@ -17,6 +17,7 @@
 //	base/AT-THROUGH        every shard's rows and bodies at the mark AT, and so all the history that was retained then
 //	log/MILLIONS/FROM-TO   a segment: at least all that TO covers and FROM does not, with its bodies
 //	confirmed/MARK         how far a restore must get. It holds the name of a base
+//	id/ID              what tells this archive from others with its URL
 //	base/AT/PART, log/MILLIONS/FROM.PART   the records that did not fit in one object
 //	base/AT/shard-N        how far the copy of a shard has come, so that it resumes
 //

@@ -35,11 +35,12 @@ The URL may end with the options region, endpoint and use_path_style.`,
 		Example: "  branchyard archive file:///mnt/elsewhere/archive\n  branchyard archive 's3://backups/main?region=eu-west-1'\n  branchyard archive s3://backups/main --prune 5000000",
 		Args:    cobra.ExactArgs(1),
 		RunE: cli.Connected(func(c cli.Call) error {
+			if forget {
+				return forgetArchive(c)
+			}
 			to, err := bucket.Open(c.Operands[0])
 			if err != nil {
 				return cli.UsageError("%v", err)
-			} else if forget {
-				return archive.Forget(c.Context(), c.Cluster, to)
 			}
 			report := reportArchiving(c)
 			history, err := c.Cluster.History(c.Context())
@@ -59,7 +60,7 @@ The URL may end with the options region, endpoint and use_path_style.`,
 		}),
 	}
 	command.Flags().BoolVar(&newBase, "new-base", false, "begin with a full base, even if none is due")
-	command.Flags().BoolVar(&forget, "forget", false, "copy nothing, and have the cluster stop keeping history for this archive and showing its lag")
+	command.Flags().BoolVar(&forget, "forget", false, "copy nothing, and have the cluster stop keeping history for this archive and showing its lag; name one that is gone as status does")
 	command.Flags().Uint64Var(&prune, "prune", 0, "copy nothing, and delete the objects that no restore of this `version` or a later one needs")
 	command.MarkFlagsMutuallyExclusive("new-base", "forget", "prune")
 	keep := command.RunE
@@ -70,6 +71,18 @@ The URL may end with the options region, endpoint and use_path_style.`,
 		return keep(command, args)
 	}
 	return command
+}
+
+func forgetArchive(c cli.Call) error {
+	history, err := c.Cluster.History(c.Context())
+	if err != nil {
+		return err
+	}
+	status, err := c.Cluster.Status(c.Context())
+	if err != nil {
+		return err
+	}
+	return archive.Forget(c.Context(), c.Cluster, history.Id, status.Archives, c.Operands[0])
 }
 
 func pruneArchive(command *cobra.Command, address string, version uint64) error {
