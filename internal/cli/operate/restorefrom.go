@@ -94,7 +94,10 @@ func (r *refounding) run() (err error) {
 			return err
 		}
 		r.cluster = created.Cluster
+	} else if err := r.retireFiles(); err != nil {
+		return err
 	}
+	state.Distrust(r.cluster.Retired, r.cluster.OldestGeneration)
 	if err := r.deal(data, state); err != nil {
 		return err
 	}
@@ -165,6 +168,14 @@ func (r *refounding) up(cluster *local.Cluster) error {
 	return cluster.Up(ctx)
 }
 
+// retireFiles gives every node a new file. The folder may have served before, and neither it nor the archive knows all
+// that was revoked then, such as a worker that had joined with a token.
+func (r *refounding) retireFiles() error {
+	r.cluster.Generation++
+	r.cluster.OldestGeneration, r.cluster.SplitKeys = r.cluster.Generation, true
+	return r.cluster.Save()
+}
+
 // deal makes each node's folder. A store starts with every shard, and drops those that it is not given.
 func (r *refounding) deal(data string, state *ledger.State) error {
 	voters := r.cluster.WithRole(identity.Sequencer)
@@ -204,7 +215,7 @@ func (r *refounding) install(data, old string) error {
 	}
 	if !r.cluster.Local {
 		r.plan.Notes = append(r.plan.Notes, fmt.Sprintf("give each sequencer its folder in %s as its --data, and each store a copy of %s. "+
-			"Then start the nodes, without --bootstrap", r.data(), everyStore))
+			"Then start the nodes with their new files in nodes/, without --bootstrap", r.data(), everyStore))
 		return nil
 	}
 	restored, err := local.Open(r.dir)

@@ -84,3 +84,12 @@ func applyTrustChange(config *pb.Config, change *api.TrustChange) {
 		config.JoinKeys = append(config.JoinKeys, change.AddJoinKey)
 	}
 }
+
+// Distrust shuts some nodes, and the certificates before a generation, out of a cluster that has yet to be founded.
+func (s *State) Distrust(removed []string, oldestGeneration uint32) {
+	config := shallowCopy(s.config)
+	config.Epoch++
+	distrustNodes(config, removed...)
+	config.Trust.OldestGeneration = oldestGeneration
+	s.setConfig(config)
+}
