@@ -23,4 +23,4 @@ kill -9 "$(pid_of gateway-1)"
 gives 'started;2;started;killed' campaign:c finish:c open:d kill:d
 gives 'committed;ini/empty:0:0 ini/large:0:9437184;ini/empty:0 ini/large:9437184' import:i diff:i files:ini
 gives "$(by log --json | jq -r '[.commits[].version] | reverse | join(" ")');set;not_found" watch:5 tenant:red logs:nobody
-[ "${CASE:-}" != typescript ] || { compile "$LIB/typescript.mts"; timeout 300 node typescript.mjs; } || fail "the package's own cases failed"
+[ "${CASE:-}" != typescript ] || { compile "$LIB/typescript.mts"; GATEWAY=$(node_field gateway-2 http_address) TOKEN=$(cat "$BRANCHYARD_DIR/admin.token") timeout 300 node typescript.mjs; } || fail "the package's own cases failed"

@@ -1,5 +1,8 @@
 // What the TypeScript package does besides the cases that all clients share. The default tenant's check refuses a file named "bad".
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer } from "node:net";
 
 import { BranchEnded, CheckFailed, Cluster, HistoryChanged, NeedsRepair, quotePath, succeeded } from "branchyard";
 
@@ -68,11 +71,29 @@ const status = await campaign.wait();
 assert.deepEqual([status.committed, status.failures[0].reason, succeeded(status)], [2, "check_failed", false]);
 assert.ok((await cluster.campaigns()).some(({ name }) => name === "mixed"));
 
+// An upload is not cut because a ping waits behind it. The link takes 4 KB each 20 ms, so a megabyte outlasts any ping.
+const [host, port] = process.env.GATEWAY!.split(":"), token = process.env.TOKEN!;
+let connections = 0;
+const link = createServer((near) => {
+  const far = connect(Number(port), host).unref().on("error", () => near.destroy());
+  connections++;
+  far.pipe(near.unref().on("error", () => far.destroy()));
+  const pump = setInterval(() => far.write(near.read(Math.min(near.readableLength, 4096) || 1) ?? ""), 20).unref();
+  near.on("close", () => clearInterval(pump));
+}).listen(0, "127.0.0.1").unref();
+await once(link, "listening");
+const distant = new Cluster({ addresses: [`127.0.0.1:${(link.address() as AddressInfo).port}`], token });
+assert.deepEqual([(await distant.importFiles({ large: randomBytes(1e6) })).receipt?.outcome, connections], ["committed", 1]);
+
 // A stream that is left without a `break` must not keep this program from ending.
 await cluster.watch({ after: 0n }).next();
 
 // The caller's mistakes are named at once, and start nothing.
 await assert.rejects(cluster.start("touch x", { dry_run: true } as object), /no option "dry_run"/);
+await assert.rejects(cluster.start("touch x", { autoApply: { checks: ["false"] } } as object), /no option "checks"/);
+await assert.rejects(cluster.apply(draft.id, { depends: "dep" } as object), /depends must be an array/);
+await assert.rejects(cluster.importFiles({ x: "" }, { dryRun: true } as object), /no option "dryRun"/);
+await assert.rejects(cluster.api.run({ spec: { command: ["touch", "x"], dry_run: true } } as object), /no option "dry_run"/);
 await assert.rejects(cluster.start("touch x", { timeoutMs: -1 }), /timeout_ms/);
 await assert.rejects(Cluster.fromEnvironment({ history: "another" }).head(), HistoryChanged);
 assert.throws(() => new Cluster({ addresses: ["nowhere"], token: "by1.a.b" }), /HOST:PORT/);

@@ -1,6 +1,7 @@
 import { fromJsonString } from "@bufbuild/protobuf";
 
 import { newId } from "./calls.js";
+import { checkNames } from "./checks.js";
 import { BranchEnded, ClusterError } from "./errors.js";
 import { type Completed, type ExecOptions, execute, type Input } from "./execution.js";
 import type { Receipt } from "./gen/branchyard/v1/run_pb.js";
@@ -31,6 +32,7 @@ export class OpenBranch extends Run {
 
   /** Runs a command in the branch's sandbox, once. It throws BranchEnded if the run ends first. */
   async exec(command: Command, options: ExecOptions = {}): Promise<Completed> {
+    checkNames("exec", options, ["stdin", "onStdout", "onStderr", "onMove", "signal"]);
     const done = await execute(this.calls, this.id, { command: argv(command) }, { onMove: this.onMove, ...options });
     if (done.masked) process.emitWarning("a secret in the output was replaced by ***", "MaskedOutput");
     return done;
@@ -70,7 +72,8 @@ export class OpenBranch extends Run {
   }
 
   /** Returns the receipt, whatever the outcome, or throws NeedsRepair. With `mend`, a failed check throws CheckFailed. */
-  async commit({ message = "", mend = false }: { message?: string; mend?: boolean } = {}): Promise<Receipt> {
+  async commit({ message = "", mend = false, ...rest }: { message?: string; mend?: boolean } = {}): Promise<Receipt> {
+    checkNames("commit", rest, []);
     const request = { id: this.id, call: newId(), message, mends: mend, confirms: true };
     const { receipt, conflict } = await settle((uncertain) => this.calls.commit(request, { uncertain }));
     if (receipt) return receipt;

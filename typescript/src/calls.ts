@@ -4,6 +4,7 @@ import { createHash, randomBytes } from "node:crypto";
 import { create, type DescMethod, fromBinary, type Message, toBinary } from "@bufbuild/protobuf";
 import type { CallOptions } from "@connectrpc/connect";
 
+import { checkMessage } from "./checks.js";
 import { type ControlCampaignRequest, ControlCampaignRequest_Action, type StartCampaignRequest } from "./gen/branchyard/v1/campaign_pb.js";
 import type { RunSpec } from "./gen/branchyard/v1/run_pb.js";
 import { Branchyard, FenceSchema, type RunRequest } from "./gen/branchyard/v1/service_pb.js";
@@ -28,6 +29,7 @@ export function makeCalls(transport: Transport): Calls {
 }
 
 async function call(transport: Transport, method: DescMethod, init: Record<string, unknown>, how?: Sending): Promise<unknown> {
+  checkMessage(method.localName, method.input, init);
   // Copying it so finds a value that does not fit its field, which is the caller's error and no gateway's.
   const request = fromBinary(method.input, toBinary(method.input, create(method.input, init))), fields = method.input.field, id = newId();
   const subject = identify(method, request), uncertain = how?.uncertain || (request as Partial<RunRequest>).resent;

@@ -1,6 +1,7 @@
 import { OpenBranch } from "./branch.js";
 import { type Calls, makeCalls } from "./calls.js";
 import { Campaign, type CampaignStatus } from "./campaign.js";
+import { checkNames } from "./checks.js";
 import { findCluster } from "./environment.js";
 import { Incomplete } from "./errors.js";
 import type { Commit, Entry, FileDiff, ImportResult } from "./gen/branchyard/v1/service_pb.js";
@@ -100,7 +101,8 @@ export class Cluster {
   }
 
   /** Yields the kept commits that changed anything at or under a path, newest first. */
-  async *log({ path = "", tenant = "", at }: { path?: string; tenant?: string; at?: bigint } = {}): AsyncGenerator<Commit> {
+  async *log({ path = "", tenant = "", at, ...rest }: { path?: string; tenant?: string; at?: bigint } = {}): AsyncGenerator<Commit> {
+    checkNames("log", rest, []);
     do {
       const page = await this.api.log({ path, tenant, at });
       yield* page.commits;

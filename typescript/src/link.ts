@@ -1,8 +1,9 @@
 // One HTTP/2 connection to a gateway.
+import type { Http2Session } from "node:http2";
 import { BlockList, isIPv6 } from "node:net";
 import { addAbortSignal } from "node:stream";
 
-import { type Client, createClient } from "@connectrpc/connect";
+import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
 
 import { ClusterError, Unreached } from "./errors.js";
@@ -17,8 +18,8 @@ interface Connection {
 }
 
 const connectMs = 3000;
-// Pings end a connection that is dead though its gateway lives, or that has no other to be compared with.
-const pings = { pingIntervalMs: 1000, pingTimeoutMs: 2000 };
+// A connection is pinged after so many beats in which nothing was read, and then given up.
+const beatMs = 500, pingAfterBeats = 2, deadAfterBeats = 6;
 
 const loopback = new BlockList();
 loopback.addSubnet("127.0.0.0", 8);
@@ -68,7 +69,7 @@ export class Link {
 
   async #connect(): Promise<Connection> {
     const limit = AbortSignal.timeout(connectMs);
-    const session = new Http2SessionManager(this.url, pings, this.url.protocol === "https:" ? await this.trust.options(this.url, limit) : {});
+    const session = new Http2SessionManager(this.url, {}, this.url.protocol === "https:" ? await this.trust.options(this.url, limit) : {});
     const giveUp = (): void => session.abort(new Error("connecting timed out"));
     limit.throwIfAborted();
     limit.addEventListener("abort", giveUp);
@@ -79,6 +80,25 @@ export class Link {
   }
 }
 
+const watched = new WeakSet<Http2Session>();
+
+/**
+ * Ends a connection that is dead though its gateway lives, or that has no other to be compared with. Any byte is a sign of life,
+ * since on a slow link a ping waits behind an upload. Connect's own pings heed only responses, and not window updates.
+ */
+function endIfSilent(connection: Http2Session): void {
+  if (watched.has(connection)) return;
+  watched.add(connection);
+  let read = 0, silent = 0;
+  const beat = setInterval(() => {
+    if (connection.destroyed) return clearInterval(beat);
+    const { bytesRead } = connection.socket;
+    [read, silent] = [bytesRead, bytesRead === read ? silent + 1 : 0];
+    if (silent === pingAfterBeats) connection.ping(() => {});
+    if (silent === deadAfterBeats) connection.destroy(new ConnectError("PING timed out", Code.Unavailable));
+  }, beatMs).unref();
+}
+
 function serviceOn(session: Http2SessionManager, signal?: AbortSignal): Service {
   const sessionManager: Pick<Http2SessionManager, "authority" | "request" | "notifyResponseByteRead"> = {
     authority: session.authority,
@@ -86,6 +106,7 @@ function serviceOn(session: Http2SessionManager, signal?: AbortSignal): Service 
     request: async (...request) => {
       const stream = await session.request(...request);
       stream.session?.unref(); // see alive.ts
+      if (stream.session) endIfSilent(stream.session);
       return signal ? addAbortSignal(signal, stream) : stream; // Connect only closes a stream, which then holds what is unread
     },
   };

@@ -1,6 +1,7 @@
 // What a caller says about a run.
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 
+import { checkMessage } from "./checks.js";
 import { type RunSpec, RunSpecSchema } from "./gen/branchyard/v1/run_pb.js";
 
 /** An array is a program and its arguments. A string is given to `sh -c`. */
@@ -19,11 +20,12 @@ export function argv(command: Command): string[] {
 }
 
 export function toSpec({ env = {}, repairCommand = [], ...fields }: RunOptions, command: Command = []): RunSpec {
-  // An option that was misspelt and ignored, such as dryRun, could land what was not meant to.
-  const unknown = Object.keys(fields).find((name) => !Object.hasOwn(RunSpecSchema.field, name) || name === "command");
-  if (unknown) throw new TypeError(`a run has no option ${JSON.stringify(unknown)}`);
+  if ("command" in fields) throw new TypeError('a run has no option "command"');
+  if (typeof env !== "object" || Array.isArray(env)) throw new TypeError("env must be an object of names and values");
   const pairs = Object.entries(env).map(([name, value]) => `${name}=${value}`);
-  return create(RunSpecSchema, { ...fields, command: argv(command), repairCommand: argv(repairCommand), env: pairs });
+  const init = { ...fields, command: argv(command), repairCommand: argv(repairCommand), env: pairs };
+  checkMessage("a run", RunSpecSchema, init);
+  return create(RunSpecSchema, init);
 }
 
 /** Returns a name in the text form that this package takes and gives. Nearly every name is its own. */

@@ -2,6 +2,7 @@
 import type { CallOptions } from "@connectrpc/connect";
 
 import { alive } from "./alive.js";
+import { checkNames } from "./checks.js";
 import { ClusterError, OutcomeUnknown, Refused, translate, Unreached } from "./errors.js";
 import { type Gateway, Gateways } from "./gateways.js";
 import type { Service } from "./link.js";
@@ -42,7 +43,8 @@ export class Transport {
   /** The subjects of requests that got no answer. One may yet take effect, whatever a later one is told. */
   readonly #unsettled = new Set<string>();
 
-  constructor({ addresses, token, patienceMs = 30_000, queueIfBusy = true, history }: ClusterOptions) {
+  constructor({ addresses, token, patienceMs = 30_000, queueIfBusy = true, history, ...rest }: ClusterOptions) {
+    checkNames("a cluster", rest, []);
     this.#headers = new Headers();
     this.#gateways = new Gateways(addresses, token, this.#headers);
     this.#rules = { patienceMs, gateways: addresses.length, budget: new RefusalBudget() };

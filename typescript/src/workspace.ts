@@ -2,6 +2,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 
 import { newId } from "./calls.js";
+import { checkNames } from "./checks.js";
 import { ClusterError } from "./errors.js";
 import type {
   Commit, Entry, File, FileDiff, ImportFileSchema, ImportRequestSchema, ImportResult,
@@ -53,7 +54,8 @@ export interface WatchOptions extends Abortable {
   after?: bigint;
 }
 
-export async function* watch(transport: Transport, { path = "", after, signal }: WatchOptions): AsyncGenerator<Commit> {
+export async function* watch(transport: Transport, { path = "", after, signal, ...rest }: WatchOptions): AsyncGenerator<Commit> {
+  checkNames("watch", rest, []);
   let history = "";
   const lists = transport.stream((service, options) => {
     const headers = new Headers(options.headers);
@@ -79,6 +81,7 @@ export interface ImportOptions {
 }
 
 export function importFiles(transport: Transport, contents: Readonly<Record<string, Content>>, options: ImportOptions): Promise<ImportResult> {
+  checkNames("an import", options, ["id", "tenant", "message", "base"]);
   const header = { ...options, id: options.id || newId(), resendKey: newId(), try: 0 }, all = pieces(contents);
   async function* requests(): AsyncGenerator<MessageInitShape<typeof ImportRequestSchema>> {
     yield { header: { ...header, try: ++header.try } };
