@@ -31,6 +31,9 @@ func (m *model) replay(ctx context.Context) error {
 				}
 			} else if m.proved && end.Commit != nil && end.Receipt.CheckedVersion > m.base {
 				m.batch = end.Receipt
+			} else if m.proved && end.Commit == nil && end.Head == m.head {
+				// Replicas may differ in which of these they have yet, but each reports one whose bodies it cannot read.
+				m.shards[keys.ShardOfName(end.Receipt.GetId(), len(m.shards))].receipts[end.Receipt.GetId()] = true
 			}
 			if end.Commit != nil {
 				previous = end.Commit.Hash

@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/check/storetest"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/gateway/verify"
 	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -52,6 +54,27 @@ func TestADirectoryFromBeforeTheBaseIsCounted(t *testing.T) {
 		c.Publish(entry)
 		if report, err := verify.Since(c.Context, c.Client, c.Peers, c.Config(), 2, 3); err != nil || !strings.Contains(report.Problem, want) {
 			t.Errorf("the report is %v, and the error %v; want %s", report, err, want)
+		}
+	}
+}
+
+func TestDamageToARunThatFailedAtTheHeadIsFound(t *testing.T) {
+	c := storetest.NewCluster(t, 1)
+	c.Publish(c.Log.AddFile("f", nil))
+	c.Tamper = func(store int, batch *pb.Batch) {
+		if end := batch.Records[0].GetEnd(); end.Commit == nil && store == 1 {
+			end.Output.Inline[0]++
+		}
+	}
+	failed := c.Log.AddRuns(1, func() *api.Receipt { return &api.Receipt{Outcome: api.Aborted} })
+	failed.Batch.Records[0].GetEnd().Output = &pb.Body{Size: 3, Sha256: storeapi.Sum([]byte("out")), Inline: []byte("out")}
+	c.Publish(failed)
+	for i := range 3 {
+		c.AwaitShards(i, storetest.Shards)
+	}
+	for proved := range uint64(2) {
+		if report, err := verify.Since(c.Context, c.Client, c.Peers, c.Config(), proved, 1); err != nil || !strings.Contains(report.Problem, "on store1") {
+			t.Errorf("since %d, the report is %v, and the error %v", proved, report, err)
 		}
 	}
 }
