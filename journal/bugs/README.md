@@ -1076,3 +1076,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [The mirror deleted a commit that came back](mirror-deletes-a-commit-that-came-back.md) | git | fixed |
 | [The mirror undid a revert](mirror-undoes-a-revert.md) | git | fixed |
 | [After a restore, the mirror repeated a queued run](mirror-repeats-a-queued-run-after-restore.md) | git | fixed |
+| [A retry did again what an earlier retry had done](retry-redoes-a-committed-retry.md) | queue | fixed |
+| [Two archives with one URL counted as one](two-s3-servers-share-one-mark.md) | backups | fixed |
+| [A restore let a removed node back in](restore-in-place-readmits-a-removed-node.md) | backups | fixed |
+| [The TypeScript client ignored a guard of the wrong shape](typescript-ignores-a-guard.md) | clients | fixed |
+| [The TypeScript client could not upload on a slow link](typescript-cannot-upload-on-a-slow-link.md) | clients | fixed |
+| [`verify --since` missed damage to a run that failed at the head](verify-since-misses-a-failed-run.md) | verify | fixed |
+| [Each election gave a pin a fresh minute](elections-renew-a-pin.md) | retain | fixed |

@@ -84,7 +84,7 @@ func (h *Heir) State(at *pb.ArchivePosition, horizon uint64) *State {
 	s.index, s.dataIndex, s.newest = at.Index, at.Index, &pb.Commit{Hash: at.Hash}
 	s.runs.nextSerial = max(s.runs.nextSerial, last.NextSerial)
 	marks := s.marks
-	marks.Archives, marks.OldestPin, marks.Horizon = nil, nil, horizon
+	marks.Archives, marks.OldestPin, marks.PinSilences, marks.Horizon = nil, nil, nil, horizon
 	marks.ForgottenVersion, marks.OldestFork, marks.ForgottenIndex, marks.DurableIndex = s.head, s.head, at.Index, 0
 	s.marks = &pb.Marks{}
 	s.applyMarks(marks)

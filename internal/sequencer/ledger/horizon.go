@@ -51,6 +51,7 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 		horizon = min(horizon, marks.KeptForks[0].Fork)
 	}
 	marks.OldestPin = l.nodes.pins.oldest(horizon, l.clock)
+	marks.PinSilences = l.nodes.pins.silences(l.clock)
 	for _, hold := range marks.QueueHolds {
 		horizon = l.nodes.pins.retainFrom(hold.GetVersion())
 	}

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -13,7 +15,7 @@ const pinGrace = time.Minute
 
 // pins are the versions that exports, backups and verify are reading. Gateways report them in their heartbeats.
 type pins struct {
-	held map[uint64]pin // by the gateway's incarnation. Under zero is the oldest that the last leader logged.
+	held map[uint64]pin // by the gateway's incarnation. One that no gateway reports is under its version's complement.
 	// unpinned is where the horizon could be without them.
 	unpinned uint64
 	retain   *notice
@@ -31,7 +33,12 @@ type pin struct {
 
 func newPins(marks *pb.Marks) pins {
 	p := pins{held: map[uint64]pin{}}
-	p.hear(0, marks.OldestPin, 0)
+	if dated := marks.PinSilences; len(dated) == 0 || dated[0].Version != marks.GetOldestPin() { // an earlier release logged it
+		p.hear(0, marks.OldestPin, 0)
+	}
+	for _, silent := range marks.PinSilences {
+		p.hear(^silent.Version, &silent.Version, -time.Duration(silent.Seconds)*time.Second)
+	}
 	return p
 }
 
@@ -64,6 +71,20 @@ func (p *pins) oldest(unpinned uint64, now time.Duration) (version *uint64) {
 		}
 	}
 	return version
+}
+
+// silences follows oldest. It returns what the next leader needs to give each pin just the rest of its grace.
+func (p *pins) silences(now time.Duration) (silences []*pb.PinSilence) {
+	const step = 5 * time.Second // which no gateway that lives is silent for, so it causes no entry in the log
+	byAge := func(a, b pin) int { return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(b.heard, a.heard)) }
+	shortest := pinGrace + step
+	for _, held := range slices.SortedFunc(maps.Values(p.held), byAge) {
+		if silence := (now - held.heard).Truncate(step); silence < shortest {
+			silences = append(silences, &pb.PinSilence{Version: max(held.version, p.floor), Seconds: uint32(silence / time.Second)})
+			shortest = silence
+		}
+	}
+	return silences
 }
 
 // retainFrom follows oldest. It keeps a version for as long as a pin could, but as history that a backup must hold too.

@@ -39,6 +39,24 @@ func TestAPinOutlivesItsGatewayAndItsLeader(t *testing.T) {
 	}
 }
 
+func TestElectionsGiveAPinNoNewGrace(t *testing.T) {
+	c := newCluster(t, Options{})
+	first, second := c.boot("first", roleGateway, 20), c.boot("second", roleGateway, 21)
+	first.PinnedVersion, second.PinnedVersion = new(uint64(2)), new(uint64(4))
+	c.commitSome(9)
+	c.configure(&pb.Configure{KeepVersions: new(uint64(1))}).ok()
+	c.pass(2 * time.Second)
+	c.stop("first")
+	for round, horizon := range []uint64{2, 2, 4, 4, 8} {
+		c.pass(pinGrace * 2 / 5)
+		same(t, c.follower.marks.Horizon, horizon)
+		if round == 1 {
+			c.stop("second")
+		}
+		c.failOver()
+	}
+}
+
 func TestNobodyPinsAVersionForEver(t *testing.T) {
 	p := newPins(&pb.Marks{})
 	for day, want := range []uint64{5, 5, 100, 200} {

@@ -1050,6 +1050,8 @@ type Marks struct {
 	KeptForks []*KeptFork `protobuf:"bytes,6,rep,name=kept_forks,json=keptForks,proto3" json:"kept_forks,omitempty"`
 	// The oldest version that a long read was using, for the next leader.
 	OldestPin *uint64 `protobuf:"varint,90,opt,name=oldest_pin,json=oldestPin,proto3,oneof" json:"oldest_pin,omitempty"`
+	// Oldest first, less those that an older pin outlasts.
+	PinSilences []*PinSilence `protobuf:"bytes,92,rep,name=pin_silences,json=pinSilences,proto3" json:"pin_silences,omitempty"`
 	// Those that have a version.
 	QueueHolds []*QueueHold   `protobuf:"bytes,91,rep,name=queue_holds,json=queueHolds,proto3" json:"queue_holds,omitempty"`
 	Archives   []*ArchiveMark `protobuf:"bytes,220,rep,name=archives,proto3" json:"archives,omitempty"`
@@ -1138,6 +1140,13 @@ func (x *Marks) GetOldestPin() uint64 {
 	return 0
 }
 
+func (x *Marks) GetPinSilences() []*PinSilence {
+	if x != nil {
+		return x.PinSilences
+	}
+	return nil
+}
+
 func (x *Marks) GetQueueHolds() []*QueueHold {
 	if x != nil {
 		return x.QueueHolds
@@ -1159,6 +1168,59 @@ func (x *Marks) GetTimeline() *Timeline {
 	return nil
 }
 
+// A PinSilence says for how long leaders have not heard of a pinned version.
+type PinSilence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinSilence) Reset() {
+	*x = PinSilence{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinSilence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinSilence) ProtoMessage() {}
+
+func (x *PinSilence) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinSilence.ProtoReflect.Descriptor instead.
+func (*PinSilence) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PinSilence) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PinSilence) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // A Timeline dates versions by a clock that was set when an age first was, and has since run only while a leader did.
 type Timeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1174,7 +1236,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1248,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1261,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timeline) GetKeepSeconds() uint64 {
@@ -1241,7 +1303,7 @@ type ArchiveMark struct {
 
 func (x *ArchiveMark) Reset() {
 	*x = ArchiveMark{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1315,7 @@ func (x *ArchiveMark) String() string {
 func (*ArchiveMark) ProtoMessage() {}
 
 func (x *ArchiveMark) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1328,7 @@ func (x *ArchiveMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveMark.ProtoReflect.Descriptor instead.
 func (*ArchiveMark) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveMark) GetUrl() string {
@@ -1332,7 +1394,7 @@ type EarlierSetting struct {
 
 func (x *EarlierSetting) Reset() {
 	*x = EarlierSetting{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1406,7 @@ func (x *EarlierSetting) String() string {
 func (*EarlierSetting) ProtoMessage() {}
 
 func (x *EarlierSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1419,7 @@ func (x *EarlierSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSetting.ProtoReflect.Descriptor instead.
 func (*EarlierSetting) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EarlierSetting) GetHead() uint64 {
@@ -1427,7 +1489,7 @@ type KeptFork struct {
 
 func (x *KeptFork) Reset() {
 	*x = KeptFork{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1501,7 @@ func (x *KeptFork) String() string {
 func (*KeptFork) ProtoMessage() {}
 
 func (x *KeptFork) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1514,7 @@ func (x *KeptFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFork.ProtoReflect.Descriptor instead.
 func (*KeptFork) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeptFork) GetHead() uint64 {
@@ -1495,7 +1557,7 @@ type Reconfigured struct {
 
 func (x *Reconfigured) Reset() {
 	*x = Reconfigured{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1569,7 @@ func (x *Reconfigured) String() string {
 func (*Reconfigured) ProtoMessage() {}
 
 func (x *Reconfigured) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1582,7 @@ func (x *Reconfigured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfigured.ProtoReflect.Descriptor instead.
 func (*Reconfigured) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reconfigured) GetSetNode() *Node {
@@ -1614,7 +1676,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1688,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1701,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fenced) GetSubject() uint64 {
@@ -1689,7 +1751,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1763,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1776,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerSnapshot) GetIndex() uint64 {
@@ -1826,7 +1888,7 @@ type RunSnapshot struct {
 
 func (x *RunSnapshot) Reset() {
 	*x = RunSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1900,7 @@ func (x *RunSnapshot) String() string {
 func (*RunSnapshot) ProtoMessage() {}
 
 func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1913,7 @@ func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSnapshot.ProtoReflect.Descriptor instead.
 func (*RunSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunSnapshot) GetAccepted() *Accepted {
@@ -1938,7 +2000,7 @@ type ChunkSummary struct {
 
 func (x *ChunkSummary) Reset() {
 	*x = ChunkSummary{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2012,7 @@ func (x *ChunkSummary) String() string {
 func (*ChunkSummary) ProtoMessage() {}
 
 func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2025,7 @@ func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
 func (*ChunkSummary) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChunkSummary) GetHead() uint64 {
@@ -2039,7 +2101,7 @@ type Timeline_Mark struct {
 
 func (x *Timeline_Mark) Reset() {
 	*x = Timeline_Mark{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2113,7 @@ func (x *Timeline_Mark) String() string {
 func (*Timeline_Mark) ProtoMessage() {}
 
 func (x *Timeline_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2126,7 @@ func (x *Timeline_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline_Mark.ProtoReflect.Descriptor instead.
 func (*Timeline_Mark) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10, 0}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Timeline_Mark) GetHead() uint64 {
@@ -2094,7 +2156,7 @@ type LedgerSnapshot_TenantTotals struct {
 
 func (x *LedgerSnapshot_TenantTotals) Reset() {
 	*x = LedgerSnapshot_TenantTotals{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2168,7 @@ func (x *LedgerSnapshot_TenantTotals) String() string {
 func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
 
 func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2181,7 @@ func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_TenantTotals.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_TenantTotals) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16, 0}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *LedgerSnapshot_TenantTotals) GetTenant() string {
@@ -2168,7 +2230,7 @@ type LedgerSnapshot_Charge struct {
 
 func (x *LedgerSnapshot_Charge) Reset() {
 	*x = LedgerSnapshot_Charge{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2242,7 @@ func (x *LedgerSnapshot_Charge) String() string {
 func (*LedgerSnapshot_Charge) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2255,7 @@ func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Charge.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Charge) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{16, 1}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *LedgerSnapshot_Charge) GetHead() uint64 {
@@ -2301,7 +2363,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xe6\x03\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xa9\x04\n" +
 	"\x05Marks\x12+\n" +
 	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
 	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
@@ -2312,12 +2374,17 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
 	"kept_forks\x18\x06 \x03(\v2\x1c.branchyard.cluster.KeptForkR\tkeptForks\x12\"\n" +
 	"\n" +
-	"oldest_pin\x18Z \x01(\x04H\x00R\toldestPin\x88\x01\x01\x12>\n" +
+	"oldest_pin\x18Z \x01(\x04H\x00R\toldestPin\x88\x01\x01\x12A\n" +
+	"\fpin_silences\x18\\ \x03(\v2\x1e.branchyard.cluster.PinSilenceR\vpinSilences\x12>\n" +
 	"\vqueue_holds\x18[ \x03(\v2\x1d.branchyard.cluster.QueueHoldR\n" +
 	"queueHolds\x12<\n" +
 	"\barchives\x18\xdc\x01 \x03(\v2\x1f.branchyard.cluster.ArchiveMarkR\barchives\x129\n" +
 	"\btimeline\x18\xc8\x01 \x01(\v2\x1c.branchyard.cluster.TimelineR\btimelineB\r\n" +
-	"\v_oldest_pin\"\xbb\x01\n" +
+	"\v_oldest_pin\"@\n" +
+	"\n" +
+	"PinSilence\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xbb\x01\n" +
 	"\bTimeline\x12!\n" +
 	"\fkeep_seconds\x18\x01 \x01(\x04R\vkeepSeconds\x12\x1e\n" +
 	"\vnow_unix_ns\x18\x02 \x01(\x03R\tnowUnixNs\x127\n" +
@@ -2431,7 +2498,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -2443,77 +2510,79 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Held)(nil),                        // 7: branchyard.cluster.Held
 	(*Breached)(nil),                    // 8: branchyard.cluster.Breached
 	(*Marks)(nil),                       // 9: branchyard.cluster.Marks
-	(*Timeline)(nil),                    // 10: branchyard.cluster.Timeline
-	(*ArchiveMark)(nil),                 // 11: branchyard.cluster.ArchiveMark
-	(*EarlierSetting)(nil),              // 12: branchyard.cluster.EarlierSetting
-	(*KeptFork)(nil),                    // 13: branchyard.cluster.KeptFork
-	(*Reconfigured)(nil),                // 14: branchyard.cluster.Reconfigured
-	(*Fenced)(nil),                      // 15: branchyard.cluster.Fenced
-	(*LedgerSnapshot)(nil),              // 16: branchyard.cluster.LedgerSnapshot
-	(*RunSnapshot)(nil),                 // 17: branchyard.cluster.RunSnapshot
-	(*ChunkSummary)(nil),                // 18: branchyard.cluster.ChunkSummary
-	(*Timeline_Mark)(nil),               // 19: branchyard.cluster.Timeline.Mark
-	nil,                                 // 20: branchyard.cluster.Reconfigured.CommittedBytesEntry
-	(*LedgerSnapshot_TenantTotals)(nil), // 21: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Charge)(nil),       // 22: branchyard.cluster.LedgerSnapshot.Charge
-	(*End)(nil),                         // 23: branchyard.cluster.End
-	(*Chunk)(nil),                       // 24: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 25: branchyard.v1.Conflict
-	(*QueueHold)(nil),                   // 26: branchyard.cluster.QueueHold
-	(*api.Tenant)(nil),                  // 27: branchyard.v1.Tenant
-	(*api.Image)(nil),                   // 28: branchyard.v1.Image
-	(*Node)(nil),                        // 29: branchyard.cluster.Node
-	(*Shard)(nil),                       // 30: branchyard.cluster.Shard
-	(*api.TrustChange)(nil),             // 31: branchyard.v1.TrustChange
-	(*Config)(nil),                      // 32: branchyard.cluster.Config
+	(*PinSilence)(nil),                  // 10: branchyard.cluster.PinSilence
+	(*Timeline)(nil),                    // 11: branchyard.cluster.Timeline
+	(*ArchiveMark)(nil),                 // 12: branchyard.cluster.ArchiveMark
+	(*EarlierSetting)(nil),              // 13: branchyard.cluster.EarlierSetting
+	(*KeptFork)(nil),                    // 14: branchyard.cluster.KeptFork
+	(*Reconfigured)(nil),                // 15: branchyard.cluster.Reconfigured
+	(*Fenced)(nil),                      // 16: branchyard.cluster.Fenced
+	(*LedgerSnapshot)(nil),              // 17: branchyard.cluster.LedgerSnapshot
+	(*RunSnapshot)(nil),                 // 18: branchyard.cluster.RunSnapshot
+	(*ChunkSummary)(nil),                // 19: branchyard.cluster.ChunkSummary
+	(*Timeline_Mark)(nil),               // 20: branchyard.cluster.Timeline.Mark
+	nil,                                 // 21: branchyard.cluster.Reconfigured.CommittedBytesEntry
+	(*LedgerSnapshot_TenantTotals)(nil), // 22: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Charge)(nil),       // 23: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 24: branchyard.cluster.End
+	(*Chunk)(nil),                       // 25: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 26: branchyard.v1.Conflict
+	(*QueueHold)(nil),                   // 27: branchyard.cluster.QueueHold
+	(*api.Tenant)(nil),                  // 28: branchyard.v1.Tenant
+	(*api.Image)(nil),                   // 29: branchyard.v1.Image
+	(*Node)(nil),                        // 30: branchyard.cluster.Node
+	(*Shard)(nil),                       // 31: branchyard.cluster.Shard
+	(*api.TrustChange)(nil),             // 32: branchyard.v1.TrustChange
+	(*Config)(nil),                      // 33: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	23, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	24, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	24, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	25, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	5,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	6,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
 	7,  // 6: branchyard.cluster.Record.held:type_name -> branchyard.cluster.Held
 	8,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
 	9,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
-	14, // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
-	15, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
+	15, // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
+	16, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
 	3,  // 11: branchyard.cluster.Record.orphaned:type_name -> branchyard.cluster.Orphaned
 	4,  // 12: branchyard.cluster.Record.restarted:type_name -> branchyard.cluster.Restarted
 	2,  // 13: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
-	25, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	26, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
 	2,  // 15: branchyard.cluster.Held.amended:type_name -> branchyard.cluster.Accepted
-	13, // 16: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
-	26, // 17: branchyard.cluster.Marks.queue_holds:type_name -> branchyard.cluster.QueueHold
-	11, // 18: branchyard.cluster.Marks.archives:type_name -> branchyard.cluster.ArchiveMark
-	10, // 19: branchyard.cluster.Marks.timeline:type_name -> branchyard.cluster.Timeline
-	19, // 20: branchyard.cluster.Timeline.marks:type_name -> branchyard.cluster.Timeline.Mark
-	27, // 21: branchyard.cluster.EarlierSetting.tenant:type_name -> branchyard.v1.Tenant
-	28, // 22: branchyard.cluster.EarlierSetting.image:type_name -> branchyard.v1.Image
-	29, // 23: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	30, // 24: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	27, // 25: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	31, // 26: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
-	28, // 27: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
-	20, // 28: branchyard.cluster.Reconfigured.committed_bytes:type_name -> branchyard.cluster.Reconfigured.CommittedBytesEntry
-	9,  // 29: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	32, // 30: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	21, // 31: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	15, // 32: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	12, // 33: branchyard.cluster.LedgerSnapshot.earlier_settings:type_name -> branchyard.cluster.EarlierSetting
-	2,  // 34: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 35: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	25, // 36: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 37: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 38: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	18, // 39: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	22, // 40: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	14, // 16: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
+	10, // 17: branchyard.cluster.Marks.pin_silences:type_name -> branchyard.cluster.PinSilence
+	27, // 18: branchyard.cluster.Marks.queue_holds:type_name -> branchyard.cluster.QueueHold
+	12, // 19: branchyard.cluster.Marks.archives:type_name -> branchyard.cluster.ArchiveMark
+	11, // 20: branchyard.cluster.Marks.timeline:type_name -> branchyard.cluster.Timeline
+	20, // 21: branchyard.cluster.Timeline.marks:type_name -> branchyard.cluster.Timeline.Mark
+	28, // 22: branchyard.cluster.EarlierSetting.tenant:type_name -> branchyard.v1.Tenant
+	29, // 23: branchyard.cluster.EarlierSetting.image:type_name -> branchyard.v1.Image
+	30, // 24: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	31, // 25: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	28, // 26: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	32, // 27: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
+	29, // 28: branchyard.cluster.Reconfigured.set_image:type_name -> branchyard.v1.Image
+	21, // 29: branchyard.cluster.Reconfigured.committed_bytes:type_name -> branchyard.cluster.Reconfigured.CommittedBytesEntry
+	9,  // 30: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	33, // 31: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	22, // 32: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	16, // 33: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	13, // 34: branchyard.cluster.LedgerSnapshot.earlier_settings:type_name -> branchyard.cluster.EarlierSetting
+	2,  // 35: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 36: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	26, // 37: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 38: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 39: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	19, // 40: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	23, // 41: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -2539,15 +2608,15 @@ func file_branchyard_cluster_log_proto_init() {
 	}
 	file_branchyard_cluster_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_branchyard_cluster_log_proto_msgTypes[9].OneofWrappers = []any{}
-	file_branchyard_cluster_log_proto_msgTypes[12].OneofWrappers = []any{}
-	file_branchyard_cluster_log_proto_msgTypes[14].OneofWrappers = []any{}
+	file_branchyard_cluster_log_proto_msgTypes[13].OneofWrappers = []any{}
+	file_branchyard_cluster_log_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
