@@ -171,11 +171,12 @@ func (t *scheduler) checkIDs(lines []schedule.Line, kind summary.Kind) (earlier 
 			return 0, nil, err
 		}
 		for _, run := range found {
-			if run.Owner != t.tenant {
+			switch {
+			case run.Owner != t.tenant:
 				return 0, nil, refuse(some[slices.Index(ids, run.ID)], "belongs to another tenant's run")
-			} else if kind.Repeats(run.ID, run.Kind) != nil {
+			case kind.Repeats(run.ID, run.Kind) != nil:
 				return 0, nil, refuse(some[slices.Index(ids, run.ID)], fmt.Sprintf("was used for another kind of request (%v)", run.Kind))
-			} else if run.Receipt != nil && !run.succeeded() {
+			case run.Receipt != nil && !run.succeeded():
 				failed = append(failed, schedule.Run{ID: run.ID, Number: int32(first + slices.Index(ids, run.ID))})
 			}
 		}

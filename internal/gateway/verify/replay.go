@@ -25,13 +25,14 @@ func (m *model) replay(ctx context.Context) error {
 			return err
 		}
 		for _, end := range ends {
-			if storeapi.Audited(end, end.Commit != nil, m.base, m.head, m.proved) {
+			switch {
+			case storeapi.Audited(end, end.Commit != nil, m.base, m.head, m.proved):
 				if err := m.replayEnd(ctx, end, &hasher, previous); err != nil {
 					return err
 				}
-			} else if m.proved && end.Commit != nil && end.Receipt.CheckedVersion > m.base {
+			case m.proved && end.Commit != nil && end.Receipt.CheckedVersion > m.base:
 				m.batch = end.Receipt
-			} else if m.proved && end.Commit == nil && end.Head == m.head {
+			case m.proved && end.Commit == nil && end.Head == m.head:
 				// Replicas may differ in which of these they have yet, but each reports one whose bodies it cannot read.
 				m.shards[keys.ShardOfName(end.Receipt.GetId(), len(m.shards))].receipts[end.Receipt.GetId()] = true
 			}
