@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 	"syscall"
@@ -181,6 +182,13 @@ func (p *folderPlan) note(ctx context.Context, receipt *api.Receipt, repeated bo
 	}
 	for _, name := range p.local.missing() {
 		p.local.sent[name] = exported.File{}
+	}
+	own := p.local.paths()
+	for _, listed := range p.record.Listed() { // both sides may have deleted it
+		name := path.Join(p.local.options.Prefix, listed)
+		if p.local.present[name].mode == 0 && !p.local.isIgnored(name) && !own[name] {
+			p.local.sent[name] = exported.File{}
+		}
 	}
 	for name, file := range p.local.sent {
 		if !repeated || file == landed[name].file() {

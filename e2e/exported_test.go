@@ -105,3 +105,18 @@ func TestAnImportThatRepeatsALiveOneLeavesItsEditToTheNext(t *testing.T) {
 	succeeds(library.ImportDir(t.Context(), folder, client.ImportOptions{}))(t)
 	c.prints("2\n", "cat", "b")
 }
+
+func TestARecordFollowsWhatBothSidesAndSubfoldersHaveDone(t *testing.T) {
+	c, folder := up(t, oneOfEach...), t.TempDir()
+	c.put("both", "0\n", "d/f", "0\n")
+	c.ok("export", folder)
+	c.sh("rm both", "--id", "deletion")
+	shell(t, folder, "rm both; echo mine > d/new")
+	c.ok("import", filepath.Join(folder, "d"), "--prefix", "d")
+	shell(t, folder, "mv d e")
+	c.ok("import", folder, "--delete")
+	c.prints("e/\n", "ls")
+	c.ok("revert", "deletion")
+	c.ok("import", folder, "--delete")
+	c.prints("both\ne/\n", "ls")
+}

@@ -40,7 +40,7 @@ func TestAFoldersImportLandsOnlyWhatItsRecordShowsChanged(t *testing.T) {
 	s.head, s.local, s.had, s.marked = s.workspaceFiles(), map[string]string{}, map[string]bool{}, map[string]bool{}
 	s.user = t.TempDir()
 	s.bases = map[string]map[string]string{s.user: {}, t.TempDir(): {}}
-	s.void("", true)
+	s.void(true)
 	s.export("")
 	for step := range 240 {
 		for path := range s.head {
@@ -78,18 +78,26 @@ func (s *folderStory) step(step int) {
 		moved, how := fmt.Sprint(s.folder, step), pick(s.random, "mv", "mv", "cp -a", "cp -r")
 		shell(s.t, ".", fmt.Sprint(how, " ", s.folder, " ", moved))
 		if s.folder = moved; how != "mv" {
-			s.void("", true)
+			s.void(true)
 		}
 		if how == "cp -r" {
 			clear(s.marked)
 		}
-	case action < 26:
+	case action == 26:
+		for _, base := range s.bases {
+			if base["checked"] == unrecorded && base["sub/stays"] != unrecorded {
+				return // the model does not say how much a folder with half a record knows of its subfolder
+			}
+		}
+		shell(s.t, s.folder, "mv sub old; mkdir sub; mv old/* sub; rmdir old")
+		s.marked["sub"] = false
+	case action == 25:
 		newer := s.t.TempDir()
 		s.by("export", newer)
 		shell(s.t, s.folder, "cp -a "+newer+"/. .")
 		maps.Copy(s.local, s.head)
 		s.marked[""] = true
-		s.void("", true)
+		s.void(true)
 	default:
 		s.importFolder(pick(s.random, "", "", "sub"), s.random.IntN(2) == 0, s.random.IntN(6) == 0, s.random.IntN(4) == 0)
 	}
@@ -114,10 +122,10 @@ func pathsUnder(dir string) []string {
 	return slices.DeleteFunc(slices.Clone(storyPaths), func(path string) bool { return dir != "" && path != dir && filepath.Dir(path) != dir })
 }
 
-// void ends the other user's record of a directory, or everybody's.
-func (s *folderStory) void(dir string, everybody bool) {
+// void ends the other user's record, or everybody's.
+func (s *folderStory) void(everybody bool) {
 	for user, base := range s.bases {
-		for _, path := range pathsUnder(dir) {
+		for _, path := range storyPaths {
 			if everybody || user != s.user {
 				base[path] = unrecorded
 			}
@@ -137,7 +145,7 @@ func (s *folderStory) export(what string) {
 		return
 	}
 	s.marked[dir] = true
-	s.void(dir, false)
+	s.void(false)
 	for _, path := range pathsUnder(what) {
 		if s.head[path] != "" {
 			s.local[path] = s.head[path]
@@ -173,12 +181,12 @@ func (s *folderStory) importFolder(dir string, deletes, overwrites, checked bool
 	}
 	if len(conflicts) == 0 {
 		for _, path := range pathsUnder(dir) {
-			if slices.Contains(settled, path) || base[path] == unrecorded {
+			if slices.Contains(settled, path) || base[path] == unrecorded || s.local[path] == s.head[path] {
 				base[path] = s.local[path]
 			}
 		}
 		if lands || !s.marked[dir] {
-			s.void(dir, false)
+			s.void(false)
 		}
 		s.head, s.marked[dir] = after, true
 	}

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -44,7 +43,8 @@ func TestTypedEditsMergeAlikeOnEveryRoute(t *testing.T) {
 			case "apply":
 				land = []string{"apply", b.id}
 			}
-			if !slices.Contains(land, "commit") {
+			// A snapshot's branch stays open, so that the sequencer remembers which lines have changed since.
+			if land[0] == "apply" {
 				c.ok("branch", "close", b.id)
 			}
 			c.sh(story.rival)

@@ -67,10 +67,13 @@ Testers showed ten more ways in which those guesses undid commits, and the reque
 | --- | --- | --- |
 | When does a note count? | While the folder has both its identity and the random mark that the note names. Every export, and every import that lands something, makes a new mark | Identity alone misses another user's export. A mark alone passes to `cp -a new/. old`, which leaves files that the note lacks |
 | Where is the mark? | In an extended attribute, or else in a file | A record in a file would travel, but then no export would equal its snapshot, and imports would write in everyone's sources |
-| Which note, if folders are nested? | The nearest marked folder's. A foreign mark above voids it | The newest entry won before, which trusted a clock and forgot deletions |
+| Which note, if folders are nested? | The nearest marked folder's. A foreign mark above voids it. Each export and import also writes through to the notes above, and voids those of other users | The newest entry won before, which trusted a clock and forgot deletions |
 | What does a path with no record allow? | Equal files. Any files in an empty directory. A new file, if the whole history is kept and has never had that path | Refusing all but an empty directory would also refuse adding a folder of new files, which can be shown to be safe |
 | What does an export say of files that it leaves? | What the record said, which may be nothing | Taking them for the person's revived deleted files |
 | What if an export breaks off? | It voids the record first, and renames each file into place. After an error it notes what it wrote. After a kill there is no record | |
 | What after a restore? | The record counts if the backup has its version | A later one would skip changes that the restore lost |
 
 **What cannot be known.** Whatever a person copies into a recorded folder without its mark, as with `cp -r` or `tar -x`, is their change. An import that lands after its client has died is not in the record, so if it is reverted, the next one lands it again.
+
+**Cost,** in three runs on busy cores. A first import of 50,000 small files took 0.52 to 0.66 s, against 0.33 to 0.42 s. Importing them again, and exporting them, were within the noise.
+With no record, 5,000 new files directly in a directory that has others took 3.3 to 3.7 s, against 0.16 to 0.40 s, since each name's history is asked for. A new directory costs one question, and `--overwrite` none.

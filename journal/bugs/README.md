@@ -1083,3 +1083,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [The TypeScript client could not upload on a slow link](typescript-cannot-upload-on-a-slow-link.md) | clients | fixed |
 | [`verify --since` missed damage to a run that failed at the head](verify-since-misses-a-failed-run.md) | verify | fixed |
 | [Each election gave a pin a fresh minute](elections-renew-a-pin.md) | retain | fixed |
+| [A folder's record kept a file that both sides had deleted](import-forgets-a-deletion-on-both-sides.md) | commands | fixed |
+| [A subfolder's record was lost with the subfolder](subfolders-import-is-lost-with-the-subfolder.md) | commands | fixed |

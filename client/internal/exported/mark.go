@@ -2,8 +2,11 @@ package exported
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -35,8 +38,29 @@ func markOf(folder string) string {
 }
 
 // markAnew voids every note of a folder, and returns its mark. That stays as it is if this user cannot write there.
-func markAnew(folder string) string {
-	mark, name := rand.Text(), filepath.Join(folder, markFile)
+func markAnew(folder string) string { return setMark(folder, rand.Text()) }
+
+// touch voids the notes of a folder in which something has been exported or imported, but not those of its other subfolders.
+func touch(folder, mark string) string {
+	first, touches := splitMark(mark)
+	return setMark(folder, fmt.Sprint(first, "\n", touches+1))
+}
+
+// continues reports whether a mark is an earlier one, or came of it by touches.
+func continues(mark, earlier string) bool {
+	first, touches := splitMark(mark)
+	earlierFirst, earlierTouches := splitMark(earlier)
+	return first == earlierFirst && touches >= earlierTouches
+}
+
+func splitMark(mark string) (first string, touches int) {
+	first, count, _ := strings.Cut(mark, "\n")
+	touches, _ = strconv.Atoi(count) // a mark that was never touched has none
+	return first, touches
+}
+
+func setMark(folder, mark string) string {
+	name := filepath.Join(folder, markFile)
 	if unix.Setxattr(folder, markAttribute, []byte(mark), 0) != nil {
 		_ = os.Remove(name) // it may be another user's, or a link
 		if file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644); err == nil {

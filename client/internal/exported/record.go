@@ -7,6 +7,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+
+	"github.com/branchyard/branchyard/api"
 )
 
 // A Folder is one that is being exported to, or imported as, a workspace directory.
@@ -105,6 +107,17 @@ func (r *Record) Base(name string) File {
 	return found.own.base(inner)
 }
 
+// Listed returns the paths at which the record has a file, or does not know.
+func (r *Record) Listed() (names []string) {
+	for sub, found := range r.regions {
+		for quoted := range found.own.Files {
+			name, _ := api.UnquotePath(quoted)
+			names = append(names, path.Join(sub, name))
+		}
+	}
+	return names
+}
+
 func (r *Record) set(name string, file File) {
 	for holder, inner := range r.holders(name) {
 		holder.own.set(inner, file)
@@ -144,11 +157,13 @@ func (r *Record) Imported(done Import) error {
 			now.set(name, file)
 		}
 		defer prune(notes)
+		changed := done.Landed || now.regions[""].mark == ""
 		for _, found := range now.regions {
 			if done.Landed || found.mark == "" {
 				found.mark = markAnew(found.folder)
 			}
 		}
+		err = now.tellAbove(notes, done.Version, slices.Collect(maps.Keys(done.Files)), nil, changed)
 		for _, found := range now.regions {
 			if done.Whole {
 				found.complete()
@@ -187,7 +202,9 @@ type Export struct {
 
 // EndExport saves the record that BeginExport returned, with what has been written since.
 func (r *Record) EndExport(done Export) error {
+	names := slices.Collect(maps.Keys(done.Written))
 	if done.Whole {
+		names = slices.Concat(names, done.Found, r.Listed())
 		left := map[string]File{}
 		for _, name := range done.Found {
 			left[name] = r.Base(name)
@@ -202,11 +219,7 @@ func (r *Record) EndExport(done Export) error {
 	for name, file := range done.Written {
 		r.set(name, file)
 		for holder, inner := range r.holders(name) {
-			for _, other := range holder.targets { // to these it would look like the person's change
-				if other.base(inner) != file {
-					other.set(inner, Unknown)
-				}
-			}
+			holder.doubt(inner, file)
 		}
 	}
 	return errors.Join(withNotes(func(notes string) (err error) {
@@ -217,7 +230,7 @@ func (r *Record) EndExport(done Export) error {
 			// An import that began meanwhile may have noted half of the export, under the present mark.
 			found.mark = markAnew(found.folder)
 		}
-		if disturbed {
+		if err = r.tellAbove(notes, done.Version, names, done.Written, true); disturbed {
 			return errChanged
 		}
 		for _, found := range regions {

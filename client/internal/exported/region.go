@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"maps"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 
@@ -75,31 +74,12 @@ func readFirstFormat(notes, folder, mark, dir string) ([]*target, error) {
 	return []*target{&noted}, nil
 }
 
-// readTop makes a region of any folder. If it is none yet, it knows what the nearest above it does.
-func readTop(notes, folder, dir string) (*region, error) {
-	r, err := readRegion(notes, folder, dir)
-	var above *region
-	sub := ""
-	for outer := folder; above == nil && err == nil && outer != filepath.Dir(outer); {
-		outer, dir, sub = filepath.Dir(outer), Parent(dir), path.Join(filepath.Base(outer), sub)
-		above, err = readRegion(notes, outer, dir)
-	}
-	if err != nil {
-		return nil, err
-	} else if r == nil {
-		r = &region{folder: folder}
-		for _, t := range cmp.Or(above, r).targets {
-			r.targets = append(r.targets, t.beneath(sub))
+// doubt keeps a file that an export has written from passing for the person's change, in any target that had another.
+func (r *region) doubt(name string, written File) {
+	for _, t := range r.targets {
+		if t.base(name) != written {
+			t.set(name, Unknown)
 		}
-	}
-	r.placeUnder(above)
-	return r, nil
-}
-
-// placeUnder voids a region if another export has been copied over the one above, which leaves its own mark alone.
-func (r *region) placeUnder(above *region) {
-	if r.above = above; above != nil && above.foreign && above.mark != r.aboveMark {
-		r.foreign, r.targets = true, nil
 	}
 }
 
