@@ -25,7 +25,7 @@ func (c *cluster) tellChecks(id string) (stop func()) {
 	for _, worker := range c.withRole("worker") {
 		teller.Go(func() {
 			for sleep.For(ctx, 20*time.Millisecond) {
-				files, _ := filepath.Glob(filepath.Join(worker.Dir, "sandbox/caches/tmp/*/signal."+id))
+				files, _ := filepath.Glob(filepath.Join(worker.Dir, "sandbox/checks/*/signal."+id))
 				for _, file := range files {
 					_ = os.Truncate(file, 1) // the check may have ended
 				}

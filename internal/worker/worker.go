@@ -111,6 +111,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
 	w.host.Setups = &checksetup.Keeper{Caches: w.runner.Caches()}
+	w.runner.Caches().KeepWith(w.host.Setups.FitIn)
 	lastCall, callLast := context.WithCancel(linked)
 	defer callLast()
 	w.host.LastCall = lastCall

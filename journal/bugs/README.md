@@ -961,7 +961,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A kept result dropped a file that had been moved](kept-setup-drops-a-moved-file.md) | checks | fixed |
 | [A kept set-up made an old output look current](kept-setup-renews-an-old-output.md) | checks | fixed |
 | [One run's `-vettool` changed what another's reported](agents-share-another-vets-facts.md) | workers | fixed |
-| [After a set-up, `/cache` is not quite the folder that the step left](setups-cache-is-no-plain-folder.md) | checks | open |
+| [After a set-up, `/cache` is not quite the folder that the step left](setups-cache-is-no-plain-folder.md) | checks | fixed, but for renames after a Go step |
 | [An import's unused reservation ended as `worker_lost`](unused-reservation-says-worker-lost.md) | git | fixed |
 | [A receipt suggests an `apply` that is refused](receipt-suggests-a-refused-apply.md) | workers | open |
 | [`submit` can exit 0 before a check that fails](submit-exits-0-before-a-failed-check.md) | checks | open |
@@ -1085,3 +1085,15 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Each election gave a pin a fresh minute](elections-renew-a-pin.md) | retain | fixed |
 | [A folder's record kept a file that both sides had deleted](import-forgets-a-deletion-on-both-sides.md) | commands | fixed |
 | [A subfolder's record was lost with the subfolder](subfolders-import-is-lost-with-the-subfolder.md) | commands | fixed |
+| [A record forgot files in a folder that the run had removed](replay-forgets-files-in-a-removed-folder.md) | checks | fixed |
+| [A replayed file landed with another mark, mode or time](replayed-output-loses-its-mark.md) | checks | fixed |
+| [A branch that could not commit spent the read quota](go-setup-uses-up-the-read-quota.md) | checks | fixed |
+| [A Go step kept the index of an older module](go-setup-keeps-an-old-modules-index.md) | checks | fixed |
+| [A Go step left its check without modules](go-setup-leaves-the-check-no-modules.md) | checks | fixed |
+| [A relative variable led the Go step into the workspace](go-setup-follows-a-relative-variable.md) | checks | fixed |
+| [Freeing a worker's caches changed a running check's verdict](freed-cache-passes-a-bad-change.md) | checks | fixed |
+| [A kept set-up outlived the programs that made it](kept-setup-outlives-the-tools.md) | checks | fixed |
+| [A check passed though its worker's memory had refused it](check-passes-at-the-workers-memory-limit.md) | checks | fixed |
+| [A kept set-up left a secret on the worker's disk](setup-leaves-a-secret-on-the-workers-disk.md) | checks | fixed |
+| [Set-ups and idle caches filled a worker's disk](set-ups-fill-the-disk.md) | checks | fixed |
+| [`submit --mend` exited 7 after dropping a write](exit-7-drops-a-write.md) | checks | fixed |

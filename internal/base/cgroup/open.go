@@ -81,6 +81,19 @@ func (t *Tree) limitAll() error {
 	return err
 }
 
+// Shortages counts the times that all sandboxes together have met their limit on memory under version 1. A system call then
+// fails, unless cached files can make room (memcg1_oom_prepare in mm/memcontrol-v1.c).
+func (t *Tenant) Shortages() (count uint64) {
+	if t.tree.version != &version1 {
+		return 0
+	}
+	for _, file := range []string{"memory.failcnt", "memory.memsw.failcnt"} {
+		failures, _ := readNumber(filepath.Join(t.tree.tops[memory], file), "") // a kernel may not account for swap
+		count += failures
+	}
+	return count
+}
+
 func locateSelf() (*version, map[string]string, error) {
 	membership, membershipErr := os.ReadFile("/proc/self/cgroup")
 	mounts, mountsErr := os.ReadFile("/proc/self/mountinfo")

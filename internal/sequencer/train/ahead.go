@@ -55,6 +55,8 @@ type early struct {
 	basis   []*rider
 	// ended says that this check has, and withdrawn that it went badly. The run keeps its place, but nobody builds on it.
 	ended, withdrawn bool
+	// failed says that it went badly for the check's verdict. That is likely to be the same at its turn.
+	failed bool
 	// spoiled says that some of the basis will not land.
 	spoiled bool
 	// tooSoon says that the check meets an earlier one whose changes it lacks. It is about to stop, so nobody builds on it.
@@ -82,7 +84,7 @@ func (t *Train) hearOfEarlyEnd(now time.Duration, r *rider) {
 	if r.Early == pb.Turn_NONE || r.ended || r.spoiled || !r.isAhead {
 		return
 	}
-	r.ended, r.took = true, max(now-r.began, 1)
+	r.ended, r.took, r.failed = true, max(now-r.began, 1), r.Early == pb.Turn_WENT_BADLY
 	if r.withdrawn = r.Early != pb.Turn_WENT_WELL; r.withdrawn && t.spoilThoseOn(r) {
 		t.window.narrow()
 	}

@@ -199,7 +199,7 @@ func (p *play) step(r *playedRun) (ended bool) {
 	if r.early = pb.Turn_WENT_WELL; r.fails() {
 		r.early = pb.Turn_WENT_BADLY
 	}
-	r.hasResult = !r.told.Ahead.Probe && (!r.fails() || len(p.group(r)) == 1)
+	r.hasResult = !r.told.Ahead.Probe && !r.fails()
 	return r.fails() && r.told.Ahead.Probe && len(p.group(r)) == 1
 }
 

@@ -136,10 +136,12 @@ func (t *Train) Answer(now time.Duration, serial uint64) *pb.Response {
 		return &pb.Response{NotYourTurn: r.spoiled || r.tooSoon}
 	case r.blocker == nil:
 		r.missed = r.missed || r.spoiled || r.withdrawn // that would be no news
+		doomed := r.withdrawn && r.failed
 		t.board(now, r, nil)
 		if r.begin(now, r.batch != nil, nil); r.batch != nil {
 			return &pb.Response{Ahead: &pb.Ahead{Own: r.Cargo, Passengers: cargoesOf(r.passengers())}}
 		}
+		r.withdrawn = doomed
 		return &pb.Response{}
 	default:
 		ahead := t.sendAhead(now, r)

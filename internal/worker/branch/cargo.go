@@ -52,8 +52,8 @@ var ErrMisfit = errors.New("the changes do not fit together")
 // WithOthers returns the branch of a check that has a sealed branch's changes between those of other runs. It has none of
 // the agent's reads, and must never be sealed or committed: see Checkout.Seen. The sealed one must outlive it.
 func WithOthers(ctx context.Context, world World, guard Guard, own *Branch, ahead *pb.Ahead) (*Branch, error) {
-	options := own.options
-	options.Guard, options.Operator, options.Counted, options.Version = guard, false, nil, ahead.Version
+	options := own.options.apart()
+	options.Guard, options.Operator, options.Version = guard, false, ahead.Version
 	b := New(ctx, world, options)
 	b.mu.Lock()
 	b.times.View = filetime.Checkout(b.started, ahead.Version)
@@ -203,7 +203,8 @@ func (b cargoLoader) putFile(m *pb.Mutation, lentFile origin) error {
 	if lentFile.stored == nil {
 		err = f.own.write(&b.space, m.Body.GetInline(), 0)
 	}
-	b.setAgain(e, f, m.Age.GetFillsTarget()).replaced = true
+	e = b.setAgain(e, f, m.Age.GetFillsTarget())
+	e.tracked, e.replaced = true, true
 	b.takeAge(f, m.Age.GetBuilt(), filetime.Carried(m.Age, m.MtimeNs))
 	return err
 }

@@ -24,11 +24,22 @@ func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard) (*Branc
 	return forCheck(ctx, b, world, guard, b.options)
 }
 
-// Twin is ForCheck for a branch that will not commit. It has a read quota of its own, so it may be used beside others.
+// Twin is ForCheck for a branch that will not commit. It may be used beside others.
 func Twin(ctx context.Context, world World, guard Guard, b *Branch) (*Branch, error) {
-	options := b.options
-	options.Counted, options.UsesMailbox = map[keys.Key]struct{}{}, nil
-	return forCheck(ctx, b, world, guard, options)
+	return forCheck(ctx, b, world, guard, b.options.apart())
+}
+
+// apart returns the options of a branch that will not commit. It has a read quota of its own, and changes nothing of the run's.
+func (o Options) apart() Options {
+	o.Counted, o.UsesMailbox = nil, nil
+	return o
+}
+
+// Unbound takes away the read quota of such a branch.
+func Unbound(b *Branch) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.options.MaxReads = 0
 }
 
 func forCheck(ctx context.Context, b *Branch, world World, guard Guard, options Options) (*Branch, error) {

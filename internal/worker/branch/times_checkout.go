@@ -131,29 +131,23 @@ func (c *Checkout) Order(names []string, folders bool) (digest [sha256.Size]byte
 	return [sha256.Size]byte(sum.Sum(nil)), err
 }
 
-// keepsTime reports whether programs have changed no more than the mode of the file that they found at an entry.
-func (c *Checkout) keepsTime(e *entry) bool {
-	f := e.file
-	if before, changed := c.states[e.path]; changed {
-		stamp := c.stamps[e.path]
-		return before.file == f && (stamp == filetime.Own(f.writtenNs) || !f.ownTime && stamp == f.carried)
-	}
-	return e.wasFile() && !f.ownTime && f.origin.path == e.path && f.carried == filetime.StampOf(e.base)
-}
-
-// dates sorts out the times that programs have given to files. Those from first to last are the checkout's own,
+// Dates sorts out the times that programs have given to files. Those from first to last are the checkout's own,
 // and those from there to now were taken from the clock.
-type dates struct{ first, last, now int64 }
+type Dates struct{ first, last, now int64 }
 
-func (c *Checkout) datesNow() dates {
+func (c *Checkout) datesNow() Dates {
 	b := c.branch
-	return dates{b.times.CheckedOutSince(), c.madeNs, max(b.world.Now().UnixNano(), b.times.Latest())}
+	return Dates{b.times.CheckedOutSince(), c.madeNs, max(b.world.Now().UnixNano(), b.times.Latest())}
 }
 
-func (d dates) isCopied(f *file) bool { return d.first <= f.mtimeNs && f.mtimeNs <= d.last }
+// IsCopied reports whether a time may be that of one of the checkout's files.
+func (d Dates) IsCopied(ns int64) bool { return d.first <= ns && ns <= d.last }
+
+// IsFromClock reports whether a time is from while the programs ran.
+func (d Dates) IsFromClock(ns int64) bool { return d.last < ns && ns <= d.now }
 
 // fixed returns a file's date if a program would give it the same on any checkout, or else zero.
-func (d dates) fixed(f *file) int64 {
+func (d Dates) fixed(f *file) int64 {
 	if f.mtimeNs < d.first || f.mtimeNs > d.now {
 		return f.mtimeNs
 	}
@@ -161,8 +155,8 @@ func (d dates) fixed(f *file) int64 {
 }
 
 // placeOf returns where a file belongs among the programs' writes.
-func (d dates) placeOf(f *file) int64 {
-	if d.last < f.mtimeNs && f.mtimeNs <= d.now {
+func (d Dates) placeOf(f *file) int64 {
+	if d.IsFromClock(f.mtimeNs) {
 		return f.mtimeNs
 	}
 	return f.writtenNs
@@ -178,16 +172,6 @@ func (c *Checkout) RedoAge(write Write) {
 		return
 	}
 	e.file.built, e.file.asked, e.file.mtimeNs = write.Built, write.Built, write.DateNs
-	if stamp, isOwn := c.stamps[write.Path]; write.KeepsTime {
-		if !isOwn {
-			stamp = filetime.StampOf(e.base)
-		}
-		if !stamp.IsCarried() {
-			e.file.writtenNs = stamp.Ns
-		} else {
-			b.takeAge(e.file, write.Built, stamp)
-		}
-	}
 }
 
 // RedoTargets follows the last RedoAge.

@@ -2,7 +2,6 @@ package checksetup
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -39,11 +38,6 @@ func withTools(verb string, arguments []string) (all []string, ok bool) {
 	return slices.Concat([]string{verb, "-buildvcs=false"}, tools, flags, packages), ok
 }
 
-// guarded returns a command that runs a script, unless a variable leads into the workspace.
-func guarded(script string, arguments ...string) []string {
-	return append([]string{"sh", "-c", fmt.Sprintf("cold() { exit %d; }; %s%s", gotool.NotHereCode, coldIfLed, script), "sh"}, arguments...)
-}
-
 // byPackage returns a command that does what a check does, if that is only such go commands. Otherwise it returns nil.
 func byPackage(argv []string) []string {
 	if len(argv) != 3 || argv[0] != "sh" || argv[1] != "-c" {
@@ -66,14 +60,25 @@ func byPackage(argv []string) []string {
 		}
 		commands = append(commands, strings.Join(words[:at+1], " ")+" '"+strings.Join(arguments, "' '")+"'")
 	}
-	return guarded(strings.Join(commands, " && "))
+	return gotool.Guarded(strings.Join(commands, " && "))
 }
 
 // A memory is a tenant's, for mostAge.
 type memory struct {
 	*gocheck.Memory
 	// owed has the CPU that each check must use as it is written, before it goes by package again. The keeper's lock guards it.
-	owed map[string]time.Duration
+	owed   map[string]time.Duration
+	expiry *time.Timer
+}
+
+func (k *Keeper) forget(tenant string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if m := k.memories[tenant]; m != nil {
+		delete(k.memories, tenant)
+		m.expiry.Stop()
+		m.Close()
+	}
 }
 
 // A GoCheck is one that goes by package.
@@ -97,14 +102,9 @@ func (r *Result) ByPackage(step *Step, check []string) *GoCheck {
 	defer k.mu.Unlock()
 	m := k.memories[tenant]
 	if m == nil {
-		m = &memory{gocheck.NewMemory(k.Caches), map[string]time.Duration{}}
+		m = &memory{Memory: gocheck.NewMemory(k.Caches), owed: map[string]time.Duration{}}
 		k.memories[tenant] = m
-		time.AfterFunc(mostAge, func() {
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			delete(k.memories, tenant)
-			m.Close()
-		})
+		m.expiry = time.AfterFunc(mostAge, func() { k.forget(tenant) })
 	}
 	if m.owed[strings.Join(check, " ")] > 0 {
 		return nil

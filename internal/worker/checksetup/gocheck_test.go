@@ -26,7 +26,7 @@ func TestOnlyChecksThatStartNothingButGoGoByPackage(t *testing.T) {
 	} {
 		got := ""
 		if argv := byPackage([]string{"sh", "-c", command}); argv != nil {
-			_, got, _ = strings.Cut(argv[2], coldIfLed)
+			got = argv[len(argv)-2]
 			got = strings.NewReplacer("'-buildvcs=false' '"+gotool.ToolFlag, "TOOL", gotool.TestFlag, "TEST", "'", "").Replace(got)
 		}
 		if got != want {

@@ -55,7 +55,7 @@ func (g *GoCheck) call(ctx context.Context, call *gotool.Call, cache string, sai
 	g.Stop, g.OutlastsFailure = stop, true
 	g.TestEnv = slices.DeleteFunc(slices.Clone(call.Env), func(pair string) bool { return !gotool.ScriptVariable.MatchString(pair) })
 	code, saw, err := g.Alone(ctx, &gocheck.Command{
-		Argv: guarded(`exec "$@"`, call.Argv()...), Stdout: said.of(gotool.Printed), Stderr: said.of(gotool.Complained),
+		Argv: gotool.Guarded(`exec "$@"`, call.Argv()...), Stdout: said.of(gotool.Printed), Stderr: said.of(gotool.Complained),
 		Tools: func(request [][]byte, in *bufio.Reader, out io.Writer) { g.Serve(ctx, request, in, out) },
 	})
 	const highestOfGo = 2

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/gotool"
 	"github.com/branchyard/branchyard/internal/worker/seen"
 )
@@ -28,10 +29,12 @@ var (
 		"-skip", "-parallel", "-cpu", "-shuffle"}
 )
 
-// guard keeps the variables of an image, or secrets, from leading Go to the workspace's programs, toolchains or headers.
-const guard = `cold() { echo "branchyard: a variable leads into the workspace, so the set-up step builds nothing" >&2; exit; }; ` + coldIfLed
-
-const coldIfLed = `case :$PATH in *:[!/]*|*:) cold; esac; case $(unset PWD OLDPWD; export -p) in */workspace*|*-toolexec*|*-overlay*) cold; esac; `
+// Imports decide which modules a step fetches, and its record has none of those. So it fetches all that go.mod requires,
+// unless they are vendored. If it cannot, it leaves a mark, and its result is only what the next step starts from.
+const (
+	lackingMark = "lacks-modules"
+	fetchAll    = "test -d vendor || go mod download || : >" + confine.Cache + "/" + lackingMark
+)
 
 // vetImportsOnly has go test vet what the project imports, and none of its own packages, which fail to compile at once.
 // Vet also reads the files that a build leaves out, and its keys do not cover those. So each check vets the project itself.
@@ -42,7 +45,7 @@ func compileOnly(argv []string) (command []string, ok bool) {
 	if len(argv) != 3 || argv[0] != "sh" || argv[1] != "-c" {
 		return nil, false
 	}
-	script, compiles := guard+"failed=0", false
+	script, compiles := "failed=0", false
 	for _, line := range separator.Split(noTests.Replace(argv[2]), -1) {
 		words := strings.Fields(line)
 		at := slices.IndexFunc(words, func(word string) bool { return !safeVariable.MatchString(word) })
@@ -66,7 +69,7 @@ func compileOnly(argv []string) (command []string, ok bool) {
 		}
 		script += "; " + command + " || failed=1"
 	}
-	return []string{"sh", "-c", script + "; exit $failed"}, compiles
+	return gotool.Guarded(script + "; " + fetchAll + "; exit $failed"), compiles
 }
 
 // flagsOf sorts a go command's arguments, and joins each flag to its value with an equals sign.
@@ -117,6 +120,7 @@ func moduleRecord(checkout *branch.Checkout) (*seen.Record, error) {
 	// These count even if the step failed before it looked at them.
 	names := []string{"go.mod", "go.sum", "go.work", "go.work.sum"}
 	kinds := slices.Clone(names)
+	names = append(names, "vendor")
 	for _, name := range observed.Names {
 		if !strings.Contains(name, "/") || strings.HasSuffix(name, "/") || !slices.Contains(kinds, path.Base(name)) {
 			continue

@@ -73,6 +73,7 @@ func (f *fixture) check(step *Step) (ran bool) {
 	if f.must(err); err != nil {
 		return false
 	}
+	defer step.Checkout.Branch().Close()
 	defer result.Release(time.Second)
 	f.must(f.keeper.Caches.Maintain(time.Now()))
 	want, _ := step.Checkout.Branch().ReadFile("go.sum")
@@ -104,11 +105,14 @@ func TestATenantsResultsPushOutOnlyItsOwn(t *testing.T) {
 	f.series("blue", "make", "a")
 	f.series("blue", "make all", "A")
 	f.must(f.keeper.Caches.Maintain(time.Now()))
-	if held, _ := filepath.Glob(f.keeper.Caches.Dir + "/tmp/*/go-mod"); len(held) != 2+3 {
+	if held, _ := filepath.Glob(f.keeper.Caches.Checks + "/*/go-mod"); len(held) != 2+3 {
 		t.Errorf("%d results are on the disk", len(held))
 	}
-	f.must(os.RemoveAll(f.keeper.Caches.Dir + "/tmp"))
-	f.series("blue", "make", "Aa")
+	f.must(os.RemoveAll(f.keeper.Caches.Dir))
+	f.series("blue", "make", "a")
+	f.keeper.FitIn(150 << 10)
+	f.series("blue", "make", "a")
+	f.series("red", "make", "J")
 }
 
 func TestWhatFailedOrIsTooLargeIsNotKept(t *testing.T) {
@@ -116,7 +120,7 @@ func TestWhatFailedOrIsTooLargeIsNotKept(t *testing.T) {
 	small := f.step("red", "make", "a")
 	small.Limit = 1 << 10
 	f.check(small)
-	f.during = func() error { return Exited{errors.New("1")} }
+	f.during = func() error { return Exited{errors.New("1"), 1} }
 	if _, err := f.keeper.Prepare(t.Context(), f.step("red", "make", "a")); err == nil {
 		t.Error("a failed step gave a result")
 	}
@@ -154,7 +158,7 @@ func TestOnlyAStepThatRunsNoCodeCountsAsCompiling(t *testing.T) {
 		"go test -race -run '^$' ./a": "go test -exec=/bin/true -race -run NO-TESTS ./a",
 		"go mod download && CGO_ENABLED=0 go test -c -o /tmp/out/ -tags a,b ./...\n": "CGO_ENABLED=0 go test -buildvcs=false -c -o /tmp/out/",
 	} {
-		if command, ok := compileOnly([]string{"sh", "-c", step}); !ok || !strings.Contains(command[2], want) {
+		if command, ok := compileOnly([]string{"sh", "-c", step}); !ok || !strings.Contains(strings.Join(command, " "), want) {
 			t.Errorf("%q became %q, %v", step, command, ok)
 		}
 	}
@@ -171,15 +175,72 @@ func TestOnlyAStepThatRunsNoCodeCountsAsCompiling(t *testing.T) {
 	}
 }
 
-func TestNoVariableLeadsTheStepToTheWorkspace(t *testing.T) {
-	for variable, builds := range map[string]bool{
-		"PWD=/workspace": true, "GOFLAGS=-mod=mod": true, "PATH=bin:/bin": false, "PATH=/bin:": false, "PATH=/workspace/bin": false,
-		"GOPROXY=file:///workspace/proxy": false, "GOFLAGS=-toolexec=./x": false,
-	} {
-		shell := exec.Command("/bin/sh", "-c", guard+"echo builds")
-		shell.Env = []string{"PATH=/usr/bin:/bin", variable}
-		if said, err := shell.Output(); err != nil || len(said) > 0 != builds {
-			t.Errorf("with %s, it said %q: %v", variable, said, err)
+func TestEachCheckHasAPlainCopyOfWhatTheStepLeft(t *testing.T) {
+	const script = `mkdir -p site/deep locked; echo one >site/a; ln site/a b; ln -s site/a link; chmod 4750 b; touch -hd 2001-01-01 b link site; chmod 500 locked`
+	const use = `find . -printf '%p %y %m %n %l %TY\n' | sort; mv site moved; echo two >>moved/a; cat b`
+	f, said := newFixture(t), map[string]bool{}
+	for range 3 {
+		step := f.step("red", "make", "a")
+		step.Run = func(_ []string, cache string) (time.Duration, error) {
+			f.runs.Add(1)
+			return 0, exec.Command("sh", "-ec", "cd $0; "+script, cache).Run()
 		}
+		result, err := f.keeper.Prepare(t.Context(), step)
+		f.must(err)
+		output, err := exec.Command("sh", "-ec", "cd $0; "+use, result.Cache).Output()
+		f.must(err)
+		said[string(output)] = true
+	}
+	if len(said) != 1 || f.runs.Load() != 1 {
+		t.Errorf("after %d steps, the checks found %v", f.runs.Load(), said)
+	}
+}
+
+func TestARootHasANewStateAfterAnyChange(t *testing.T) {
+	k, root := &Keeper{}, t.TempDir()
+	stateAfter := func(script string) uint64 {
+		err := exec.Command("sh", "-ec", "cd $0; "+script, root).Run()
+		state, stateErr := k.RootState(root)
+		if err := errors.Join(err, stateErr); err != nil {
+			t.Fatal(err)
+		}
+		return state
+	}
+	before := stateAfter("mkdir -p usr/bin tmp; echo 1 >usr/bin/tool")
+	for _, change := range []string{"echo 2 >usr/bin/tool", "chmod +x usr/bin/tool", "mkdir usr/lib", "ln -s a usr/lib/b", "mv usr/bin/tool usr", "rm usr/tool"} {
+		if stateAfter("cat usr/*/* usr/tool >tmp/read 2>&1 || :") != before {
+			t.Errorf("before `%s`, reading changed the state", change)
+		}
+		after := stateAfter(change)
+		if after == before {
+			t.Errorf("`%s` went unnoticed", change)
+		}
+		before = after
+	}
+}
+
+func TestGoStartsAfreshWhenItsModulesChangeOrAreMissing(t *testing.T) {
+	f := newFixture(t)
+	for i, want := range []struct {
+		sum             string
+		isSeeded, lacks bool
+	}{{"a", false, false}, {"a", true, true}, {"a", true, false}, {"b", false, false}} {
+		step, ran := f.step("red", "go build ./...", want.sum), false
+		step.Apart = func(use func(Place) error) error {
+			return use(Place{f.place(want.sum).Checkout, func(_ []string, cache string) (time.Duration, error) {
+				if ran = true; (os.Mkdir(cache+"/go-build", 0o700) != nil) != want.isSeeded {
+					t.Errorf("step %d starts from earlier builds: %v", i, !want.isSeeded)
+				}
+				if want.lacks {
+					return time.Hour, os.WriteFile(filepath.Join(cache, lackingMark), nil, 0o600)
+				}
+				return 0, nil
+			}})
+		}
+		result, err := f.keeper.Prepare(t.Context(), step)
+		if f.must(err); !ran {
+			t.Errorf("step %d did not run", i)
+		}
+		result.Release(0)
 	}
 }

@@ -223,7 +223,7 @@ func TestOutputsAreKeptWholeSoundAndWithinTheirRoom(t *testing.T) {
 	}
 	held := func() (bytes int64) {
 		f.must(f.memory.caches.Maintain(time.Now()))
-		bytes, _ = f.memory.caches.Measure(f.memory.caches.Dir+"/tmp", 0)
+		bytes, _ = f.memory.caches.Measure(f.memory.caches.Checks, 0)
 		return bytes
 	}
 	if bytes := held(); bytes > c.Room+16<<10 {

@@ -98,7 +98,7 @@ func (m *Memory) takeLocked(key Key, path string, room int64) {
 	}
 	const blockBytes = 4 << 10
 	bytes := info.Size() + blockBytes
-	if _, err := os.Stat(m.young); m.young != "" && (err != nil || m.youngBytes+bytes > room/2) { // an operator may have freed the room
+	if m.young != "" && m.youngBytes+bytes > room/2 {
 		m.age()
 	}
 	if m.young == "" {

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
 
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/seen"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -16,17 +14,15 @@ import (
 // Checking ahead
 //
 // A run that lacks the turn may check on a branch that also has the changes which are to land first. That branch never
-// commits. The invariant is: its verdict, good or bad, counts only on a real check's branch that shows the same to all
-// that the check saw, under the same settings. Asking records those reads there, so the leader validates them as ever.
-// Whatever else happens ahead costs only time.
+// commits. The invariant is: it counts only if it passed and left nothing that lands, and only on a real check's branch
+// that shows the same to all that it saw, under the same settings. Asking records those reads there, so the leader
+// validates them as ever. Whatever else happens ahead costs only time.
 
-// An earlyResult is that of a check which was made ahead.
+// An earlyResult is that of a check which has passed ahead.
 type earlyResult struct {
-	argv    []string
-	under   *pb.CheckedUnder
-	record  *seen.Record // nil if the result cannot be used
-	written branch.Spill
-	verdict error
+	argv   []string
+	under  *pb.CheckedUnder
+	record *seen.Record // nil if the result cannot be used
 	// missed says that the last such result of a batch was of no use.
 	missed bool
 }
@@ -34,12 +30,7 @@ type earlyResult struct {
 // errMissed means that an early result does not hold for what would land.
 var errMissed = errors.New("the check runs again, because the one that was made ahead does not hold for what would land")
 
-func (e *earlyResult) drop() {
-	if e.written != nil {
-		_ = e.written.Close() // it is a temporary file
-	}
-	*e = earlyResult{}
-}
+func (e *earlyResult) drop() { *e = earlyResult{} }
 
 // checkWithOthers makes the check that the train has asked for. It fails only if the run cannot go on with its work.
 func (s *session) checkWithOthers(checks []check, ahead *pb.Ahead, early *earlyResult, staged func()) error {
@@ -92,14 +83,11 @@ func (s *session) checkAhead(c *session, first check, ahead *pb.Ahead, early *ea
 	verdict := c.because(c.runReported(first, s.branch))
 	result, err := s.resultOf(c, ahead, verdict)
 	s.rider.Ended(c.branch, result, outputOf(verdict))
-	if err != nil || ahead.Probe || result == pb.Turn_NONE || result != pb.Turn_WENT_WELL && len(ahead.Passengers) > 0 {
+	if err != nil || ahead.Probe || result != pb.Turn_WENT_WELL {
 		return err
 	}
-	*early = earlyResult{argv: first.argv, under: s.checkedUnder, verdict: verdict}
-	// A limit that it met may be the others' doing, whatever it saw.
-	if failed, ok := errors.AsType[*ending](verdict); verdict == nil || ok && failed.reason == api.ReasonCheckFailed && c.unanswered.Load() == nil {
-		early.record, early.written = c.recordCheck()
-	}
+	*early = earlyResult{argv: first.argv, under: s.checkedUnder}
+	early.record, _ = seen.TakeLast(c.checkout) // without one, the check runs again at its turn
 	return nil
 }
 
@@ -129,21 +117,6 @@ func (s *session) runObserved(c check, from *branch.Branch) error {
 	return err
 }
 
-// recordCheck returns no record if it cannot make one. The check then runs again at its turn.
-func (s *session) recordCheck() (*seen.Record, branch.Spill) {
-	record, err := seen.TakeLast(s.checkout)
-	if err != nil || record == nil {
-		return nil, nil
-	}
-	written, err := s.machine.NewSpill()
-	if err != nil {
-		return nil, nil
-	} else if record.SaveWrites(s.checkout, io.NewOffsetWriter(written, 0)) != nil {
-		return nil, written
-	}
-	return record, written
-}
-
 // checkOrReplay runs a check, unless an early result stands for it. It reports whether a later check could be made ahead.
 func (s *session) checkOrReplay(c check, from *branch.Branch, early *earlyResult) (replayable bool, err error) {
 	defer early.drop()
@@ -151,8 +124,9 @@ func (s *session) checkOrReplay(c check, from *branch.Branch, early *earlyResult
 		if err = s.runReported(c, from); err != nil {
 			return false, err
 		}
+		_, isAll, errLitter := s.checkout.Litter()
 		observed, err := s.checkout.Observed()
-		return err == nil && !observed.Partial, err
+		return err == nil && isAll && !observed.Partial, cmp.Or(errLitter, err)
 	}
 	if early.record == nil || !slices.Equal(early.argv, c.argv) || !early.under.EqualVT(s.checkedUnder) {
 		return false, errMissed
@@ -162,12 +136,6 @@ func (s *session) checkOrReplay(c check, from *branch.Branch, early *earlyResult
 	}
 	if holds, _, err := early.record.HoldsOn(s.checkout); !holds || err != nil {
 		return false, errMissed // a branch that has failed says why by itself
-	} else if early.verdict != nil {
-		return true, early.verdict
 	}
-	written := early.written
-	if early.written = nil; early.record.Redo(s.checkout, written) != nil {
-		return false, errMissed
-	}
-	return true, nil
+	return true, early.record.Redo(s.checkout, nil)
 }

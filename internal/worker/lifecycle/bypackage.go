@@ -21,6 +21,9 @@ import (
 // checkOnSetup runs a check on top of a set-up's result: by package if it can, and otherwise as it is written.
 // It returns the CPU time that a newer result might have saved.
 func (s *session) checkOnSetup(c check, from *branch.Branch, step *checksetup.Step, result *checksetup.Result) (cpu time.Duration, err error) {
+	if !result.IsShared() {
+		return s.runWithCache(c, CheckCache{Fill: result.Cache})
+	}
 	cache := CheckCache{Under: result.Cache}
 	p := &packageCheck{session: s, from: from, under: result.Cache}
 	if s.imposed { // a caller's variables or image could start any program
@@ -107,8 +110,8 @@ func (p *packageCheck) runCommands(c check) (cpu time.Duration, verdict, noVerdi
 	case s.ctx.Err() != nil || err != nil:
 		return cpu, s.because(errors.Join(verdict, err)), nil
 	case noVerdict != nil:
-	case len(observed.Writes) > 0:
-		noVerdict = fmt.Errorf("go changed %q", observed.Writes[0].Path)
+	case observed.FirstWrite() != "":
+		noVerdict = fmt.Errorf("go changed %q", observed.FirstWrite())
 	case isEnding && failed.reason == api.ReasonCheckFailed && failed.exitCode == gotool.NotHereCode:
 		noVerdict = errors.New("a variable leads into the workspace")
 	default:

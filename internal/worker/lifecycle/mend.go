@@ -157,6 +157,10 @@ func (k socket) DeliverSubmitOrMend() (*agent.FailedCheck, agent.Delivery, error
 	if w.failed != nil {
 		delivery, err = k.DeliverRefresh()
 	}
+	// A failure says that all the work is still there. The check will fail again once it is, if nothing else has changed.
+	if w.failed != nil && slices.ContainsFunc(delivery.Stale, func(item agent.Stale) bool { return item.Dropped }) {
+		w.failed, k.session.mending = nil, mending{handedBack: k.session.mending.handedBack - 1}
+	}
 	return w.failed, delivery, err
 }
 

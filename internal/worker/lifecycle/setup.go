@@ -28,13 +28,18 @@ func (s *session) setUpAndCheck(c check, from *branch.Branch) error {
 	}
 	step := &checksetup.Step{
 		Tenant: tenant.Name, Argv: tenant.CheckSetup, Limit: tenant.CacheBytes, Place: place,
-		Sandbox: s.setupDigest,
-		Apart:   func(use func(checksetup.Place) error) error { return s.apart(from, use) },
+		Sandbox: s.setupDigest, NewSpill: s.machine.NewSpill,
+		Apart: func(use func(checksetup.Place) error) error { return s.apart(from, use) },
 	}
 	if !s.attempt.Load().holds() { // or else the other's step may be waiting for this run
 		step.Waiting = s.watch.pause
 	}
 	former := s.spendOn(setupPart)
+	resume := s.watch.pause()
+	if _, err := s.rootState(); err != nil {
+		s.notice("the set-up step runs each time, since the worker cannot tell when its programs change: %v", err)
+	}
+	resume()
 	result, err := s.host.Setups.Prepare(s.ctx, step)
 	s.spendOn(former)
 	if exited, ok := errors.AsType[checksetup.Exited](err); ok {
@@ -55,7 +60,7 @@ func (s *session) placeForSetup() (checksetup.Place, error) {
 			s.checkout.SeeHistory()
 		}
 		if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed && s.unanswered.Load() == nil {
-			err = checksetup.Exited{Why: err}
+			err = checksetup.Exited{Why: err, Code: failed.exitCode}
 		}
 		return cpu, err
 	}}, err
@@ -64,6 +69,7 @@ func (s *session) placeForSetup() (checksetup.Place, error) {
 // apart gives a step a second branch like the check's, which is then thrown away. The check's own clock runs meanwhile.
 func (s *session) apart(from *branch.Branch, use func(checksetup.Place) error) error {
 	return s.withTwin(s.ctx, from, func(twin *session) error {
+		branch.Unbound(twin.branch)
 		place, err := twin.placeForSetup()
 		if err != nil {
 			return err
@@ -102,6 +108,15 @@ func (s *session) runWithCache(c check, cache CheckCache) (cpu time.Duration, er
 func (s *session) setupDigest() [sha256.Size]byte {
 	images, tenant := world{Run: s.Run}.Settings().Images, s.currentTenant()
 	root, _ := image.Find(images, cmp.Or(s.asked().GetImage(), tenant.Image), tenant.Name) // most tenants have none
-	return sha256.Sum256(fmt.Appendf(nil, "%x %q %v %q %q", image.SandboxDigest(images, tenant), root.GetDigest(),
+	programs, _ := s.rootState()                                                           // with an error, it is never the same
+	return sha256.Sum256(fmt.Appendf(nil, "%x %q %d %v %q %q", image.SandboxDigest(images, tenant), root.GetDigest(), programs,
 		access.SandboxLimits(tenant, s.asked()), tenant.ReadPrefixes, tenant.WritePrefixes))
+}
+
+// rootState stands for the programs of a sandbox that has no image.
+func (s *session) rootState() (uint64, error) {
+	if tenant := s.currentTenant(); cmp.Or(s.asked().GetImage(), tenant.Image) == "" {
+		return s.host.Setups.RootState(tenant.Rootfs)
+	}
+	return 0, nil
 }

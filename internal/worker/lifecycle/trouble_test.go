@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -80,4 +81,23 @@ func TestAFailureUnderOlderSettingsIsNoVerdict(t *testing.T) {
 	if receipt := c.execute(&api.RunSpec{Id: "run", Command: []string{"agent"}}); receipt.GetOutcome() != api.Committed {
 		t.Errorf("the run ended %v", receipt)
 	}
+}
+
+func TestAFailedCheckIsNotReportedOnceAWriteHasBeenDropped(t *testing.T) {
+	c := newCheckedCluster(t, nil)
+	c.programs["check"] = func(*lifecycle.Command) (int, error) {
+		rival := c.workspace.Branch(branch.Options{})
+		err := rival.WriteFile("work", []byte("theirs"))
+		c.workspace.Commit(rival)
+		return 1, err
+	}
+	c.programs["mender"] = func(command *lifecycle.Command) (int, error) {
+		_, _ = c.programs["agent"](command) // the delivery shows that it wrote
+		failed, delivery, err := command.Socket.DeliverSubmitOrMend()
+		if failed != nil || len(delivery.Stale) != 1 || !delivery.Stale[0].Dropped {
+			t.Errorf("the agent heard of the failure %v, and of %v", failed, delivery)
+		}
+		return 1, err
+	}
+	c.execute(&api.RunSpec{Id: "run", Command: []string{"mender"}})
 }

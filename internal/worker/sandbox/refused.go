@@ -33,6 +33,7 @@ func (s *sandbox) watchLimits() (err error) {
 	}
 	s.watch, err = limitwatch.Start(limitwatch.Options{
 		Init: s.initPID, Folders: folders, Marked: s.setup.Marked, LimitsData: s.setup.DataBytes != 0, Charge: s.tenant.Charge,
+		Shortages: s.tenant.Shortages,
 		Wake: func() {
 			_ = s.init.call(func(fd int) error { return unix.PidfdSendSignal(fd, unix.SIGURG, nil, 0) }) // it may be gone
 		},

@@ -25,8 +25,8 @@ type Record struct {
 	parts    []part
 	// order is zero if times do not matter to the step.
 	order Digest
-	// leftOut has the folders whose files are not among its writes.
-	leftOut branch.ScratchFolders
+	// litter stands for the writes of a check that has ended.
+	litter branch.Ignored
 	// bytecode has the source of each of Python's compiled files that was current.
 	bytecode map[string]string
 }
@@ -42,14 +42,6 @@ type Digest = [sha256.Size]byte
 
 // Take is Of for all that a step did since Checkout.Observe. The result is nil if no record can hold all of that.
 func Take(checkout *branch.Checkout) (*Record, error) {
-	r, err := take(checkout)
-	if r == nil || r.observed.CopiesTimes {
-		return nil, err
-	}
-	return r, nil
-}
-
-func take(checkout *branch.Checkout) (*Record, error) {
 	observed, err := checkout.Observed()
 	if err != nil || observed.Partial {
 		return nil, err
@@ -64,18 +56,24 @@ func take(checkout *branch.Checkout) (*Record, error) {
 	return r, nil
 }
 
-// TakeLast is Take for a step after which no program runs on the checkout. Its writes leave out whole folders of scratch.
+// TakeLast is Take for a step after which no program runs on the checkout. The result is nil unless it left nothing that
+// lands, so Redo has nothing to write.
 func TakeLast(checkout *branch.Checkout) (*Record, error) {
-	r, err := take(checkout)
-	if r == nil {
-		return nil, err
-	} else if r.leftOut, err = checkout.ScratchFolders(); err != nil {
+	litter, isAll, err := checkout.Litter()
+	if !isAll || err != nil {
 		return nil, err
 	}
-	isLeftOut := func(path string) bool { return r.leftOut.Around(path) != "" }
-	r.observed.Writes = slices.Clone(slices.DeleteFunc(r.observed.Writes, func(w branch.Write) bool { return isLeftOut(w.Path) }))
-	r.observed.Targets = slices.DeleteFunc(r.observed.Targets, isLeftOut)
-	return r, nil
+	r, err := Take(checkout)
+	if r == nil {
+		return nil, err
+	}
+	return &Record{observed: branch.Observation{Searches: r.observed.Searches, Dated: r.observed.Dated}, sorted: r.sorted, parts: r.parts, order: r.order, litter: litter}, nil
+}
+
+// CanRedo reports whether Redo would leave a checkout as the step did. That only makes new files, with new times.
+// The record may be nil.
+func (r *Record) CanRedo() bool {
+	return r != nil && r.observed.Changed == "" && !r.observed.CopiesTimes
 }
 
 // Of returns the record of an observation, from which the caller may have removed what does not matter to it.
@@ -101,6 +99,10 @@ func (r *Record) HoldsOn(checkout *branch.Checkout) (holds bool, shown Digest, e
 		if shown, err = checkout.Digest(part.names, r.sorted); err != nil || shown != part.digest {
 			return false, shown, err
 		}
+	}
+	// A file that takes the place of one which the run removed inherits from that, though no program can tell.
+	if slices.ContainsFunc(r.observed.Writes, func(w branch.Write) bool { return checkout.HasRemoved(w.Path) }) {
+		return false, Digest{}, nil
 	}
 	if r.order != (Digest{}) {
 		if shown, err = checkout.Order(r.sorted, r.observed.Dated); err != nil || shown != r.order {
@@ -132,12 +134,7 @@ func (r *Record) Bytes() int64 {
 }
 
 // FirstWrite returns a path that the step left changed, or nothing.
-func (r *Record) FirstWrite() string {
-	if len(r.observed.Writes) == 0 {
-		return ""
-	}
-	return r.observed.Writes[0].Path
-}
+func (r *Record) FirstWrite() string { return r.observed.FirstWrite() }
 
 // HasTraits reports whether the step left a hard link, or a directory with another mode. Those need no write.
 func (r *Record) HasTraits() bool { return r.observed.HasTraits() }
@@ -168,11 +165,22 @@ func (r *Record) SaveWrites(checkout *branch.Checkout, to io.Writer) error {
 }
 
 // Redo makes the step's writes on a checkout on which the record holds. It takes what SaveWrites gave, which the
-// checkout's branch will close.
+// checkout's branch will close. That may be nil for a record from TakeLast.
 func (r *Record) Redo(checkout *branch.Checkout, saved branch.Saved) error {
-	checkout.Adopt(saved)
+	return r.RedoAmong(checkout, saved, func(int64) {})
+}
+
+// Dates are those of the step's checkout.
+func (r *Record) Dates() branch.Dates { return r.observed.Dates }
+
+// RedoAmong is Redo for a step that wrote elsewhere too. Before each write, catchUp is told when the step made that.
+func (r *Record) RedoAmong(checkout *branch.Checkout, saved branch.Saved, catchUp func(ns int64)) error {
+	if saved != nil {
+		checkout.Adopt(saved)
+	}
 	var offset int64
 	for _, write := range r.observed.Writes {
+		catchUp(write.PlaceNs)
 		if err := redo(checkout, write, r.redated(checkout, write, saved, offset), offset); err != nil {
 			return err
 		}
@@ -181,17 +189,13 @@ func (r *Record) Redo(checkout *branch.Checkout, saved branch.Saved) error {
 	}
 	checkout.RedoTargets(r.observed.Targets)
 	checkout.LeaveTraits(r.observed.Traits)
-	return checkout.LeaveOut(r.leftOut)
+	checkout.LeaveOut(r.litter)
+	return nil
 }
 
 func redo(checkout *branch.Checkout, write branch.Write, saved branch.Saved, offset int64) (err error) {
 	files := branch.FS{Branch: checkout.Branch()}
 	switch write.Mode & agent.ModeType {
-	case 0:
-		if err = files.Remove(write.Path); errors.Is(err, syscall.EISDIR) {
-			err = files.Rmdir(write.Path)
-		}
-		return err
 	case agent.ModeDir:
 		_, err = files.Mkdir(write.Path)
 		return err

@@ -88,14 +88,7 @@ func checkOut(t *testing.T, w *branchtest.Workspace, seed uint64) *branch.Checko
 	t.Helper()
 	run := w.Branch(branch.Options{})
 	act(run, seed, 3)
-	_, err := run.Seal()
-	must(t, err)
-	b, err := run.ForCheck(t.Context(), w, branch.Guard{Judge: w})
-	must(t, err)
-	t.Cleanup(b.Close)
-	checkout, err := branch.NewCheckout(b)
-	must(t, err)
-	return checkout
+	return checkOutRun(t, w, run)
 }
 
 func describe(b *branch.Branch, dir string) (all string) {
@@ -110,7 +103,7 @@ func describe(b *branch.Branch, dir string) (all string) {
 }
 
 func TestARecordStandsForItsStep(t *testing.T) {
-	const rounds = 4000
+	const rounds = 6000
 	held, landedBeside := 0, 0
 	for seed := range uint64(rounds) {
 		step, calls := seed<<8, 1+int(seed%8)
@@ -119,7 +112,7 @@ func TestARecordStandsForItsStep(t *testing.T) {
 		told := act(first.Branch(), step, calls)
 		record, err := seen.Take(first)
 		must(t, err)
-		if record == nil { // a typed write made directories
+		if !record.CanRedo() {
 			continue
 		}
 		var saved bytes.Buffer
@@ -146,7 +139,7 @@ func TestARecordStandsForItsStep(t *testing.T) {
 			t.Fatalf("seed %d: %v, after\n%s", seed, err, told)
 		}
 		if seed%2 == 0 {
-			if got, want := describe(warm.Branch(), ""), describe(cold.Branch(), ""); got != want {
+			if got, want := describe(warm.Branch(), "")+landing(t, warm), describe(cold.Branch(), "")+landing(t, cold); got != want {
 				t.Fatalf("seed %d: after\n%sthe record left\n%sand the step\n%s", seed, told, got, want)
 			}
 			continue

@@ -41,7 +41,11 @@ func (s *savedFile) Close() error {
 
 func checkOutWith(t *testing.T, w *branchtest.Workspace, options branch.Options) *branch.Checkout {
 	t.Helper()
-	run := w.Branch(options)
+	return checkOutRun(t, w, w.Branch(options))
+}
+
+func checkOutRun(t *testing.T, w *branchtest.Workspace, run *branch.Branch) *branch.Checkout {
+	t.Helper()
 	_, err := run.Seal()
 	must(t, err)
 	b, err := run.ForCheck(t.Context(), w, branch.Guard{Judge: w})
@@ -59,7 +63,7 @@ func landing(t *testing.T, c *branch.Checkout) string {
 	must(t, err)
 	var lines []string
 	for _, m := range effects.Mutations {
-		lines = append(lines, fmt.Sprintln(m.Key, m.Op, m.Mode))
+		lines = append(lines, fmt.Sprintln(m.Key, m.Op, m.Mode, m.Creates, m.Age.GetBuilt(), m.Age.GetFillsTarget()))
 	}
 	for _, content := range effects.Contents {
 		data := content.Data
@@ -155,87 +159,86 @@ func TestLargeFilesAreNotCopiedAndActAsIfWritten(t *testing.T) {
 }
 
 // build fills a folder, and then makes seeded calls, which may move files in and out of that.
-func build(t *testing.T, c *branch.Checkout, seed uint64) {
-	t.Helper()
+func build(c *branch.Checkout, seed uint64) {
 	files := branch.FS{Branch: c.Branch()}
 	for _, dir := range []string{"n", "n/e"} {
-		_, err := files.Mkdir(dir)
-		must(t, errors.Join(err, files.Branch.WriteFile(dir+"/a", []byte(dir))))
+		if _, err := files.Mkdir(dir); err == nil {
+			_, _ = files.Create(dir+"/a", 0o644) // nothing is there
+		}
 	}
-	act(files.Branch, seed, int(seed%24))
+	act(files.Branch, seed, int(seed%8))
 }
 
-func TestALastRecordLandsWhatAWholeOneDoes(t *testing.T) {
-	const rounds = 1500
-	ignores, spared, refused := []string{"n\n", "n/e/\n", "/n/*\n!/n/a\n", "a\n", "e\n", ""}, 0, 0
-	checkOutUnder := func(ignore string) *branch.Checkout {
-		return checkOutWith(t, branchtest.New(t, map[string]string{".gitignore": ignore, "a": "1", "d/a": "2", "d/e/a": "1"}), branch.Options{})
-	}
+func TestACheckThatWasMadeAheadLandsWhatARealOneDoes(t *testing.T) {
+	const rounds = 3000
+	ignores, stood, refused := []string{"n\n", "n\n", "n\n*.o\n", "/n/*\n!/n/a\n", "a\n", "n/e/\n", ""}, 0, 0
 	for seed := range uint64(rounds) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		before, after := ignores[random.IntN(len(ignores))], ignores[random.IntN(len(ignores))]
 		if random.IntN(2) == 0 {
 			after = before
 		}
-		replay := func(take func(*branch.Checkout) (*seen.Record, error)) (bytesSaved int, landed string, err error) {
-			early, later := checkOutUnder(before), checkOutUnder(after)
-			early.Observe()
-			build(t, early, seed)
-			record, err := take(early)
-			if must(t, err); record == nil {
-				return 0, "", nil
-			}
-			var saved bytes.Buffer
-			must(t, record.SaveWrites(early, &saved))
-			if holds, _, err := record.HoldsOn(later); !holds {
-				return 0, "", err
-			} else if err := record.Redo(later, reopen(&saved)); err != nil {
-				return 0, "", err
-			}
-			return saved.Len(), landing(t, later), nil
+		checkOutUnder := func(ignore string) *branch.Checkout {
+			return checkOut(t, branchtest.New(t, map[string]string{".gitignore": ignore, "a": "1", "d/a": "2", "d/e/a": "1"}), seed<<8)
 		}
-		whole, want, err := replay(seen.Take)
-		must(t, err)
-		switch last, got, err := replay(seen.TakeLast); {
-		case err != nil && before != after:
+		early, atTurn, cold := checkOutUnder(before), checkOutUnder(after), checkOutUnder(after)
+		early.Observe()
+		build(early, seed)
+		record, err := seen.TakeLast(early)
+		if must(t, err); record == nil {
+			continue
+		}
+		holds, _, err := record.HoldsOn(atTurn)
+		if must(t, err); !holds {
 			refused++
-		case err != nil || got != want:
-			t.Fatalf("seed %d: from %q to %q, it lands\n%s(%v) in place of\n%s", seed, before, after, got, err, want)
-		case last < whole:
-			spared++
+			continue
+		}
+		stood++
+		must(t, record.Redo(atTurn, nil))
+		build(cold, seed)
+		if got, want := landing(t, atTurn), landing(t, cold); got != want {
+			t.Fatalf("seed %d: from %q to %q, it lands\n%sin place of\n%s", seed, before, after, got, want)
 		}
 	}
-	if spared < rounds/5 || refused < rounds/20 {
-		t.Errorf("of %d records, %d left a folder out, and %d were refused", rounds, spared, refused)
+	if stood < rounds/10 || refused < rounds/20 {
+		t.Errorf("of %d checks, %d stood for the real one, and %d were refused", rounds, stood, refused)
 	}
 }
 
 func TestALastRecordLosesNoFileThatWasMovedIntoScratch(t *testing.T) {
 	files := map[string]string{".gitignore": "taken/\n", "a": "only copy"}
-	early, atTurn := checkOutWith(t, branchtest.New(t, files), branch.Options{}), checkOutWith(t, branchtest.New(t, files), branch.Options{})
+	early := checkOutWith(t, branchtest.New(t, files), branch.Options{})
 	early.Observe()
 	_, err := branch.FS{Branch: early.Branch()}.Mkdir("taken")
 	must(t, errors.Join(err, early.Branch().Rename("a", "taken/a")))
-	record, err := seen.TakeLast(early)
-	if must(t, err); record == nil {
-		return
+	if record, err := seen.TakeLast(early); record != nil || err != nil {
+		t.Errorf("it has a record, or %v", err)
 	}
-	var saved bytes.Buffer
-	must(t, record.SaveWrites(early, &saved))
-	if record.Redo(atTurn, reopen(&saved)) != nil {
-		return
-	} else if got, want := landing(t, atTurn), landing(t, early); got != want {
-		t.Errorf("the record lands\n%sand the check\n%s", got, want)
+}
+
+func TestARecordHasTheFilesOfAFolderThatTheRunRemoved(t *testing.T) {
+	w := branchtest.New(t, map[string]string{".gitignore": "", "a": "", "made/file": "old"})
+	run := w.Branch(branch.Options{})
+	must(t, errors.Join(branch.FS{Branch: run}.Remove("made/file"), branch.FS{Branch: run}.Rmdir("made")))
+	c := checkOutRun(t, w, run)
+	c.Observe()
+	_, errDir := branch.FS{Branch: c.Branch()}.Mkdir("made")
+	_, err := branch.FS{Branch: c.Branch()}.Create("made/file", 0o644)
+	must(t, errors.Join(errDir, err, branch.FS{Branch: c.Branch()}.WriteAt("made/file", []byte("new"), 0)))
+	if record, err := seen.Take(c); err != nil || record.CanRedo() && record.WrittenBytes() == 0 {
+		t.Errorf("its record lacks the file, or %v", err)
 	}
 }
 
 func TestARecordKeepsTheDatesThatItsStepGave(t *testing.T) {
 	const past, future = 1e9, 1 << 62
-	w := branchtest.New(t, map[string]string{"a": "a", "b": "b"})
+	w := branchtest.New(t, nil)
 	cold, warm := checkOutWith(t, w, branch.Options{}), checkOutWith(t, w, branch.Options{})
 	cold.Observe()
 	files := branch.FS{Branch: cold.Branch()}
-	must(t, errors.Join(files.SetMtime("a", past), files.SetMtime("b", future)))
+	_, errA := files.Create("a", 0o644)
+	_, errB := files.Create("b", 0o644)
+	must(t, errors.Join(errA, errB, files.SetMtime("a", past), files.SetMtime("b", future)))
 	record, err := seen.Take(cold)
 	must(t, err)
 	var saved bytes.Buffer
@@ -248,15 +251,24 @@ func TestARecordKeepsTheDatesThatItsStepGave(t *testing.T) {
 	}
 }
 
-func TestOnlyALastRecordMayHaveACopiedTime(t *testing.T) {
-	for isLast, take := range map[bool]func(*branch.Checkout) (*seen.Record, error){false: seen.Take, true: seen.TakeLast} {
-		c := checkOutWith(t, branchtest.New(t, map[string]string{"a": "a", "b": "b"}), branch.Options{})
+func TestOnlyAStepThatMakesNewFilesWithNewTimesCanBeRedone(t *testing.T) {
+	for name, step := range map[string]func(branch.FS) error{
+		"nothing": func(branch.FS) error { return nil },
+		"chmod":   func(files branch.FS) error { return files.Chmod("a", 0o755) },
+		"touch":   func(files branch.FS) error { return files.Touch("a") },
+		"write":   func(files branch.FS) error { return files.WriteAt("a", []byte("b"), 0) },
+		"remove":  func(files branch.FS) error { return files.Remove("a") },
+		"copied time": func(files branch.FS) error {
+			info, err := files.Stat("a")
+			return errors.Join(err, files.SetMtime("new", info.MtimeNs))
+		},
+	} {
+		c := checkOutWith(t, branchtest.New(t, map[string]string{"a": "a"}), branch.Options{})
 		c.Observe()
-		files := branch.FS{Branch: c.Branch()}
-		info, err := files.Stat("a")
-		must(t, errors.Join(err, files.SetMtime("b", info.MtimeNs)))
-		if record, err := take(c); (record != nil) != isLast || err != nil {
-			t.Errorf("last: %v, has a record: %v (%v)", isLast, record != nil, err)
+		_, err := branch.FS{Branch: c.Branch()}.Create("new", 0o644)
+		must(t, errors.Join(err, step(branch.FS{Branch: c.Branch()})))
+		if record, err := seen.Take(c); record.CanRedo() != (name == "nothing") || err != nil {
+			t.Errorf("%s: it can be redone: %v (%v)", name, record.CanRedo(), err)
 		}
 	}
 }

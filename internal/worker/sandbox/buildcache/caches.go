@@ -12,9 +12,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -31,23 +33,29 @@ const (
 	PipFiles = "pip-files"
 )
 
-// temporary holds every folder but the agents' current ones. None of them outlives the worker's process.
+// temporary holds the agents' former folders, and those that are being made. None of them outlives the worker's process.
 const temporary = "tmp"
 
 // Caches holds the build caches of one worker. It is safe for concurrent use.
 type Caches struct {
 	// Dir is absolute, and has no symbolic links.
 	Dir string
+	// Checks is beside that, and has the folders of checks. An operator may empty Dir at any time, and no verdict may depend on that.
+	Checks string
+	// fitKept is what KeepWith was given.
+	fitKept atomic.Pointer[func(free int64)]
 
 	mu      sync.Mutex
-	tenants map[string]*tenant
-	unused  []string // folders to delete
+	tenants map[string]*tenant // by the paths of their shared folders
+	unused  []string           // folders to delete
 }
 
 // tenant holds one tenant's folders.
 type tenant struct {
 	limit  int64
 	shared *folder
+	// sharedBytes is that folder's size when it was last measured.
+	sharedBytes int64
 	// detached has the folders that only live programs write to: former shared ones, and private ones.
 	detached map[*folder]bool
 	schedule schedule
@@ -79,24 +87,39 @@ func Open(dir string) (*Caches, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Caches{Dir: dir, tenants: map[string]*tenant{}}
-	if err := vouch.TakeOver(c.note(), c.setAsideAll); err != nil {
+	c := &Caches{Dir: dir, Checks: filepath.Join(filepath.Dir(dir), "checks"), tenants: map[string]*tenant{}}
+	if err := cmp.Or(os.MkdirAll(c.Checks, 0o700), vouch.TakeOver(c.note(), c.setAsideAll)); err != nil {
 		return nil, err
 	}
-	left, err := os.ReadDir(filepath.Join(dir, temporary))
-	for _, entry := range left {
-		c.unused = append(c.unused, filepath.Join(dir, temporary, entry.Name()))
+	for _, folder := range []string{filepath.Join(dir, temporary), c.Checks} {
+		left, err := os.ReadDir(folder)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range left {
+			c.unused = append(c.unused, filepath.Join(folder, entry.Name()))
+		}
+	}
+	paths, err := c.sharedPaths()
+	for _, path := range paths { // each is measured only if the disk is short of room
+		if info, err := os.Stat(path); err == nil {
+			t := c.tenantAt(path)
+			t.shared, t.limit, t.sharedBytes = &folder{path, info, map[*User]bool{}}, boundOf(math.MaxUint64), limits.DefaultCacheBytes
+		}
 	}
 	return c, err
 }
 
+func (c *Caches) tenantAt(path string) *tenant {
+	if c.tenants[path] == nil {
+		c.tenants[path] = &tenant{detached: map[*folder]bool{}}
+	}
+	return c.tenants[path]
+}
+
 // tenant returns a tenant's state, with its limit brought up to date. The caller holds the lock.
 func (c *Caches) tenant(name string, limit uint64) *tenant {
-	t := c.tenants[name]
-	if t == nil {
-		t = &tenant{detached: map[*folder]bool{}}
-		c.tenants[name] = t
-	}
+	t := c.tenantAt(c.sharedPath(name))
 	t.limit = boundOf(limit)
 	t.schedule.used = true
 	return t

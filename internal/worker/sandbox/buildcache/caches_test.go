@@ -202,7 +202,7 @@ func TestAReplacedFolderLastsAsLongAsItsUsers(t *testing.T) {
 	}
 
 	var detached []*folder
-	for folder := range f.tenants["test"].detached {
+	for folder := range f.tenants[f.shared].detached {
 		detached = append(detached, folder)
 	}
 	if f.boundDetached(detached, limit, lowDiskBytes); stopped != nil {
@@ -241,11 +241,11 @@ func TestAPrivateCacheIsBoundedAndThenDeleted(t *testing.T) {
 	path, discard, err := f.Private("test", limit, &User{Stop: func(why error) { stopped = why }})
 	f.must(err)
 	f.must(os.WriteFile(filepath.Join(path, "large"), make([]byte, 2*limit), 0o644))
-	if f.must(f.Caches.maintain(f.tenants["test"], f.now, lowDiskBytes-1)); !errors.Is(stopped, ErrFull) {
+	if f.must(f.Caches.maintain(f.tenants[f.shared], f.now, lowDiskBytes-1)); !errors.Is(stopped, ErrFull) {
 		t.Errorf("on a full disk its user got %v", stopped)
 	}
 	discard()
-	if f.maintain(); f.count("tmp/*") != 0 {
+	if f.maintain(); f.count("../checks/*") != 0 {
 		t.Error("the folder outlived its user")
 	}
 }
@@ -285,4 +285,15 @@ func TestAVeryDeepCacheCostsTheWorkerLittle(t *testing.T) {
 	if left := f.count("*/*"); left > 0 || after.TotalAlloc-before.TotalAlloc > depth*100<<10 {
 		t.Errorf("%d entries are left, after %d MiB were allocated", left, (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
+}
+
+func TestAnIdleCacheIsTrimmedOnceTheDiskIsShortOfRoom(t *testing.T) {
+	f := newFixture(t)
+	f.write("large", 2*smallBytes>>10, 0)
+	restarted, err := Open(f.Dir)
+	f.must(err)
+	f.must(restarted.maintainFor(f.now, 1<<40))
+	f.keeps("large", 1, 1)
+	f.must(restarted.maintainFor(f.now.Add(time.Minute), 1<<20))
+	f.keeps("large", 0, 0)
 }

@@ -27,7 +27,7 @@ type copier struct {
 
 // copy returns a new folder that has the kept parts of a cache.
 func (c *Caches) copy(from *os.Root, selection *part, room int64) (string, error) {
-	path, err := c.NewFolder()
+	path, err := makeFolder(c.temporaryPath())
 	if err != nil {
 		return "", err
 	}

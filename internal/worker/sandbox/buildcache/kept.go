@@ -2,8 +2,10 @@ package buildcache
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,9 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// NewFolder returns an empty folder that programs own. It lasts until Discard, or the worker's end.
-func (c *Caches) NewFolder() (string, error) {
-	path := c.temporaryPath()
+// NewFolder returns an empty folder that a check's programs own. It lasts until Discard, or the worker's end.
+func (c *Caches) NewFolder() (string, error) { return makeFolder(filepath.Join(c.Checks, rand.Text())) }
+
+func makeFolder(path string) (string, error) {
 	if err := MakeForAgents(path); err != nil {
 		return "", errors.Join(err, Remove(path))
 	}
@@ -38,20 +41,32 @@ func (c *Caches) Measure(path string, limit uint64) (bytes, most int64) {
 
 // Most is the second result of Measure.
 func (c *Caches) Most(limit uint64) int64 {
-	most := boundOf(limit)
-	var disk unix.Statfs_t
-	if unix.Statfs(c.Dir, &disk) == nil {
-		most = min(most, max(heldPerFree*int64(disk.Bavail)*disk.Bsize, smallBytes))
-	}
-	return most
+	return min(boundOf(limit), mostHeld(c.Free()))
 }
+
+func mostHeld(free int64) int64 { return max(heldPerFree*free, smallBytes) }
+
+// Free returns the room on the disk, or on the fuller if there are two.
+func (c *Caches) Free() int64 {
+	free := int64(math.MaxInt64 / heldPerFree)
+	for _, path := range []string{c.Dir, c.Checks} {
+		var disk unix.Statfs_t
+		if unix.Statfs(path, &disk) == nil { // an operator may have removed it
+			free = min(free, int64(disk.Bavail)*disk.Bsize)
+		}
+	}
+	return free
+}
+
+// KeepWith has Maintain tell whoever keeps such folders how much room is left.
+func (c *Caches) KeepWith(fit func(free int64)) { c.fitKept.Store(&fit) }
 
 // Go gives an entry the present time when it uses one that is over an hour old. So after a build, those that still have
 // unusedTime were not used. On an overlay that would copy the entry, which keptTime prevents.
 var unusedTime, keptTime = time.Unix(1e9, 0), time.Unix(1<<31-1, 0)
 
-// SeedGo copies Go's builds, and its modules if asked, from a cache that SealGo has gone through into an empty one.
-func SeedGo(from, to string, withModules bool) error {
+// SeedGo copies Go's builds and modules from a cache that SealGo has gone through into an empty one.
+func SeedGo(from, to string) error {
 	source, err := os.OpenRoot(from)
 	if err != nil {
 		return err
@@ -63,10 +78,7 @@ func SeedGo(from, to string, withModules bool) error {
 	}
 	defer target.Close()
 	const unbounded = 1 << 60 // the source was within its quota
-	for name, wanted := range map[string]bool{GoBuild: true, GoModules: withModules} {
-		if !wanted {
-			continue
-		}
+	for _, name := range []string{GoBuild, GoModules} {
 		if err := (&copier{room: unbounded}).copyEntry(source, target, name, nil, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -29,7 +29,7 @@ func TestARenewalKeepsOnlyWhatGoUsed(t *testing.T) {
 	}
 	must(errors.Join(open(first).PutBytes(cache.ActionID{1}, []byte("used")), open(first).PutBytes(cache.ActionID{2}, []byte("idle"))))
 	must(errors.Join(os.MkdirAll(first+"/go-mod/m@v1", 0o700), os.MkdirAll(first+"/ccache/a", 0o700)))
-	must(errors.Join(SealGo(first, true), SeedGo(first, second, true)))
+	must(errors.Join(SealGo(first, true), SeedGo(first, second)))
 	has(second, 1)
 	must(SealGo(second, true))
 	if !has(second, 1) || has(second, 2) || !has(first, 2) {

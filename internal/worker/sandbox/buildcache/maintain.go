@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
@@ -18,7 +15,7 @@ const (
 	lowDiskBytes = 2 << 30
 	// overdraft is how many times the limit, or the default if that is more, one folder may reach under live programs.
 	overdraft = 4
-	// A cache that no program uses may hold this many times what is still free on its disk, or else smallBytes.
+	// The caches that no program uses may hold this many times what is still free on their disk, or else smallBytes.
 	heldPerFree, smallBytes = 4, 16 << 20
 )
 
@@ -42,15 +39,16 @@ func (s *schedule) due(now time.Time, free, limit int64) bool {
 
 // Maintain trims the caches that have grown past their limits, and deletes the folders that nobody uses.
 // It is to be called a few times a second, from one goroutine.
-func (c *Caches) Maintain(now time.Time) error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(c.Dir, &disk); err != nil {
-		return os.NewSyscallError("statfs", err)
+func (c *Caches) Maintain(now time.Time) error { return c.maintainFor(now, c.Free()) }
+
+func (c *Caches) maintainFor(now time.Time, free int64) error {
+	if fit := c.fitKept.Load(); fit != nil {
+		(*fit)(free)
 	}
-	free := int64(disk.Bavail) * disk.Bsize
 	c.mu.Lock()
+	largest := c.largestIfCrowded(free)
 	due := slices.DeleteFunc(slices.Collect(maps.Values(c.tenants)), func(t *tenant) bool {
-		return !t.schedule.due(now, free, t.limit)
+		return !t.schedule.due(now, free, t.limit) && (t != largest || now.Before(t.schedule.next))
 	})
 	c.mu.Unlock()
 	var err error
@@ -68,6 +66,28 @@ func (c *Caches) Maintain(now time.Time) error {
 	return err
 }
 
+// idleBytes is what the shared folders that no program uses had when they were last measured, but for one tenant's.
+// The caller holds the lock.
+func (c *Caches) idleBytes(but *tenant) (bytes int64, largest *tenant) {
+	for _, t := range c.tenants {
+		if t == but || t.shared == nil || len(t.shared.users) > 0 {
+			continue
+		}
+		if bytes += t.sharedBytes; largest == nil || t.sharedBytes > largest.sharedBytes {
+			largest = t
+		}
+	}
+	return bytes, largest
+}
+
+// largestIfCrowded returns the tenant with the largest such folder, if together they take too much of the disk.
+func (c *Caches) largestIfCrowded(free int64) *tenant {
+	if bytes, largest := c.idleBytes(nil); bytes > mostHeld(free) {
+		return largest
+	}
+	return nil
+}
+
 func (c *Caches) maintain(t *tenant, now time.Time, free int64) (err error) {
 	const pausePerWork = 200
 	start := time.Now()
@@ -76,19 +96,27 @@ func (c *Caches) maintain(t *tenant, now time.Time, free int64) (err error) {
 	t.schedule.used = len(detached) > 0 || shared != nil && len(shared.users) > 0
 	most := limit
 	if shared != nil && len(shared.users) == 0 { // or a trim would free nothing
-		most = min(limit, max(heldPerFree*free, smallBytes))
+		if others, next := c.idleBytes(t); next == nil || t.sharedBytes >= next.sharedBytes {
+			most = min(limit, max(mostHeld(free)-others, smallBytes))
+		} else {
+			most = min(limit, mostHeld(free))
+		}
 	}
 	c.mu.Unlock()
-	if shared != nil && measureFolder(shared.path, most).bytes > most {
+	var bytes int64
+	if shared != nil {
+		bytes = measureFolder(shared.path, limit).bytes
+	}
+	if bytes > most {
 		var trimmed string
-		trimmed, err = c.trim(shared.path, min(limit, free/2), now) // the copy must not fill the disk
+		trimmed, err = c.trim(shared.path, min(limit, bytes, free/2), now) // the copy must not fill the disk
 		err = errors.Join(err, c.replaceShared(t, shared, trimmed))
 	}
 	c.boundDetached(detached, limit, free)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t.schedule.highestFree = free
+	t.schedule.highestFree, t.sharedBytes = free, bytes
 	t.schedule.next = now.Add(min(max(pausePerWork*time.Since(start), time.Second), time.Minute))
 	return err
 }

@@ -26,6 +26,7 @@ func (c *Caches) setAsideAll() error {
 
 // Close lets the caches outlast a restart of the machine. No program may be using them.
 func (c *Caches) Close() error {
+	_ = Empty(c.Checks) // they may hold a secret. The next start tries again
 	paths, err := c.sharedPaths()
 	const enough = 64 * entryBytes
 	worthKeeping := func(path string) bool {

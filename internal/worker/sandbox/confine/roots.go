@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// rootLifetime is how long a root is used for new sandboxes, and so how late they see a system file that was replaced.
-const rootLifetime = 10 * time.Second
+// RootLifetime is how long a root is used for new sandboxes, and so how late they see a system file that was replaced.
+const RootLifetime = 10 * time.Second
 
 // roots holds a mount namespace for each root file system in use, which a new sandbox has only to copy.
 // Building one takes a hundred system calls, and one of them, pivot_root, visits every thread on the machine.
@@ -61,7 +61,7 @@ func (r *roots) within(setup *Setup, mount int, do func()) error {
 		}
 	}()
 	maps.DeleteFunc(r.built, func(_ rootKind, old root) bool {
-		stale := time.Since(old.builtAt) > rootLifetime
+		stale := time.Since(old.builtAt) > RootLifetime
 		if stale {
 			old.namespace.Close()
 		}

@@ -54,23 +54,45 @@ const (
 	packagedFolder = "/.branchyard/etc"
 )
 
-func addHostSystem(packaged string) error {
+// ShownPaths returns what sandboxes are shown of a root folder, or of the machine if that is empty.
+func ShownPaths(rootfs string) ([]string, error) {
+	if rootfs == "" {
+		return systemPaths("/")
+	}
+	entries, err := os.ReadDir(rootfs)
+	var paths []string
+	for _, entry := range entries {
+		if !slices.Contains(ownPaths, "/"+entry.Name()) {
+			paths = append(paths, rootfs+"/"+entry.Name())
+		}
+	}
+	return paths, err
+}
+
+func systemPaths(machine string) ([]string, error) {
 	paths := slices.Clone(SystemFolders)
 	for _, pattern := range systemSettings {
-		matches, err := fs.Glob(os.DirFS(host), "etc/"+pattern)
+		matches, err := fs.Glob(os.DirFS(machine), "etc/"+pattern)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, match := range matches {
 			paths = append(paths, "/"+match)
 		}
+	}
+	return paths, nil
+}
+
+func addHostSystem(packaged string) error {
+	paths, err := systemPaths(host)
+	if err != nil {
+		return err
 	}
 	for _, name := range paths {
 		if err := copyOrExpose(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	var err error
 	for _, folder := range emptyFolders {
 		err = errors.Join(err, os.MkdirAll(folder, 0o755))
 	}

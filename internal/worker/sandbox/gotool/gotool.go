@@ -51,7 +51,7 @@ const (
 )
 
 // The program's jobs.
-const toolJob, testJob, runJob, goJob = "tool", "test", "run", "go"
+const toolJob, testJob, runJob, goJob, guardJob = "tool", "test", "run", "go", "guard"
 
 const self = confine.BinaryDir + "/branchyard"
 
@@ -73,6 +73,8 @@ func Main(arguments []string) int {
 		err = runTest(argv[0], argv[1:])
 	case job == goJob && len(argv) > 2:
 		err = runGo(argv[0], argv[1], argv[2:])
+	case job == guardJob && len(argv) > 0:
+		err = runGuarded(argv)
 	default:
 		err = errors.New("only a check's go command runs this")
 	}

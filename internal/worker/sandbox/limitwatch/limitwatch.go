@@ -32,6 +32,8 @@ type Options struct {
 	Marked bool
 	// LimitsData says that an rlimit bounds each process's memory.
 	LimitsData bool
+	// Shortages counts how often all sandboxes together have met a limit on memory at which calls fail, and nobody is killed.
+	Shortages func() uint64
 	// Charge hears of the CPU time that tracing costs.
 	Charge func(time.Duration)
 }

@@ -71,8 +71,12 @@ func (w *Watch) startMark() error {
 	if err != nil {
 		return err
 	}
+	shortages := w.options.Shortages()
 	w.takeMark = sync.OnceFunc(func() {
 		defer mark.Close()
+		if mark.MayBeStarved() && w.options.Shortages() != shortages {
+			w.note("its worker was out of memory")
+		}
 		switch errno, err := mark.Refusal(); {
 		case err != nil:
 			w.note("it may have been refused room: " + err.Error())

@@ -48,12 +48,13 @@ type record struct {
 	Errno uint32
 	// MayUnprotect is set once a file that is open for writing has been mapped as shared, but not for writing.
 	MayUnprotect uint32
+	MayBeStarved uint32
 }
 
-const mayUnprotectAt = 4
+const mayUnprotectAt, mayBeStarvedAt = 4, 8
 
 var load = sync.OnceValues(func() (*marker, error) {
-	marks, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Hash, KeySize: 4, ValueSize: 8, MaxEntries: mostWatched, Flags: unix.BPF_F_NO_PREALLOC})
+	marks, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Hash, KeySize: 4, ValueSize: 12, MaxEntries: mostWatched, Flags: unix.BPF_F_NO_PREALLOC})
 	if errors.Is(err, unix.EPERM) { // the library would blame a limit that these kernels no longer apply
 		return nil, os.NewSyscallError("bpf", unix.EPERM)
 	} else if err != nil {
@@ -190,6 +191,12 @@ func (k *Mark) Refusal() (unix.Errno, error) {
 		err = ErrSkipped
 	}
 	return 0, err
+}
+
+// MayBeStarved reports whether one of the sandbox's calls has failed as it would for lack of memory.
+func (k *Mark) MayBeStarved() bool {
+	var found record
+	return k.marker.marks.Lookup(k.number, &found) != nil || found.MayBeStarved != 0
 }
 
 // Close ends the watch.

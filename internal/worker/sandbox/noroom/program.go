@@ -30,10 +30,11 @@ const (
 func assemble(types *btf.Spec, marks *ebpf.Map) (asm.Instructions, error) {
 	a := &assembler{types: types}
 	a.chooseCalls()
-	a.findMark(marks)
+	a.findMark("chosen", marks)
 	a.judgeMapping()
 	a.judgeWrite()
-	a.at("refused", asm.Neg.Imm(result, 0), asm.LoadMem(asm.R1, asm.RFP, markAt, asm.DWord), asm.StoreMem(asm.R1, 0, result, asm.Word))
+	a.at("refused", asm.Neg.Imm(result, 0), asm.LoadMem(asm.R1, asm.RFP, markAt, asm.DWord), asm.StoreMem(asm.R1, 0, result, asm.Word), asm.Ja.Label("end"))
+	a.markStarved(marks)
 	a.at("end", asm.Mov.Imm(asm.R0, 0), asm.Return())
 	return a.code, a.err
 }
@@ -43,6 +44,7 @@ func assemble(types *btf.Spec, marks *ebpf.Map) (asm.Instructions, error) {
 func (a *assembler) chooseCalls() {
 	a.add(asm.LoadMem(arguments, asm.R1, 0, asm.DWord), asm.LoadMem(result, asm.R1, 8, asm.DWord), asm.JSGE.Imm(result, 0, "numbered"))
 	a.jumpIfAny(result, "numbered", -int32(unix.ENOSPC), -int32(unix.EDQUOT), -int32(unix.ENFILE))
+	a.jumpIfAny(result, "starved", -int32(unix.ENOMEM), -int32(unix.EFAULT))
 	a.add(asm.Ja.Label("end"))
 	a.at("numbered", a.saved(number, "orig_ax"))
 	a.jumpIfCall("chosen", confine.VectorWrites)
@@ -56,11 +58,23 @@ func (a *assembler) chooseCalls() {
 }
 
 // findMark goes on if the caller is watched.
-func (a *assembler) findMark(marks *ebpf.Map) {
-	a.at("chosen", asm.FnGetCurrentTask.Call())
+func (a *assembler) findMark(label string, marks *ebpf.Map) {
+	a.at(label, asm.FnGetCurrentTask.Call())
 	a.follow("task_struct.nsproxy", "nsproxy.pid_ns_for_children", "pid_namespace.ns.inum")
 	a.add(asm.LoadMapPtr(asm.R1, marks.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, readAt), asm.FnMapLookupElem.Call(),
 		asm.JEq.Imm(asm.R0, 0, "end"), asm.StoreMem(asm.RFP, markAt, asm.R0, asm.DWord))
+}
+
+// probesMemory are the calls by which programs learn what is mapped, or how much they may have.
+var probesMemory = []uint32{unix.SYS_MINCORE, unix.SYS_MSYNC, unix.SYS_MADVISE, unix.SYS_MREMAP, unix.SYS_SHMGET}
+
+// markStarved notes an error that a call also gets if the kernel cannot charge it a page: for itself, or for the caller's buffer.
+func (a *assembler) markStarved(marks *ebpf.Map) {
+	a.at("starved", a.saved(number, "orig_ax"))
+	a.jumpIfCall("end", probesMemory)
+	a.add(asm.JNE.Imm32(number, unix.SYS_MMAP, "unprobed"), a.saved(asm.R0, "r10"), asm.JSet.Imm(asm.R0, unix.MAP_HUGETLB, "end"))
+	a.findMark("unprobed", marks)
+	a.add(asm.StoreMem(asm.R0, mayBeStarvedAt, result, asm.Word))
 }
 
 // judgeWrite leaves out the writes that lack of room does not explain.

@@ -1,0 +1,108 @@
+package buildcache
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Clone returns a new folder that is like one which no program uses: the same names, bytes, modes, times and hard links.
+// It fails if the folder has anything else, such as a pipe, or if its files come to more than so many bytes.
+func (c *Caches) Clone(ctx context.Context, from string, room int64) (string, error) {
+	to, err := c.NewFolder()
+	if err != nil {
+		return "", err
+	}
+	if err := (&cloner{ctx, room, map[uint64]string{}}).clone(from, to, true); err != nil {
+		c.Discard(to)
+		return "", err
+	}
+	return to, nil
+}
+
+type cloner struct {
+	ctx  context.Context
+	room int64
+	// linked has the first copy of each inode that has several names.
+	linked map[uint64]string
+}
+
+func (c *cloner) clone(from, to string, exists bool) error {
+	info, err := os.Lstat(from)
+	if err != nil || c.ctx.Err() != nil {
+		return cmp.Or(err, context.Cause(c.ctx))
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	if first := c.linked[stat.Ino]; first != "" {
+		return os.Link(first, to)
+	} else if stat.Nlink > 1 && !info.IsDir() {
+		c.linked[stat.Ino] = to
+	}
+	if c.room -= info.Size(); c.room < 0 || hasAttributes(from) {
+		return fmt.Errorf("%s is too large to copy, or has extended attributes", from)
+	}
+	switch info.Mode().Type() {
+	case fs.ModeDir:
+		err = c.cloneFolder(from, to, exists)
+	case 0:
+		err = cloneFile(from, to)
+	case fs.ModeSymlink:
+		var target string
+		if target, err = os.Readlink(from); err == nil {
+			err = os.Symlink(target, to)
+		}
+	default:
+		err = fmt.Errorf("%s is no file, link or folder", from)
+	}
+	if err == nil {
+		err = os.Lchown(to, int(stat.Uid), int(stat.Gid))
+	}
+	if err == nil && info.Mode().Type() != fs.ModeSymlink {
+		err = os.Chmod(to, info.Mode())
+	}
+	times := []unix.Timespec{unix.Timespec(stat.Atim), unix.Timespec(stat.Mtim)}
+	return cmp.Or(err, unix.UtimesNanoAt(unix.AT_FDCWD, to, times, unix.AT_SYMLINK_NOFOLLOW))
+}
+
+func (c *cloner) cloneFolder(from, to string, exists bool) error {
+	entries, err := os.ReadDir(from)
+	if err == nil && !exists {
+		err = os.Mkdir(to, 0o700)
+	}
+	for i := 0; err == nil && i < len(entries); i++ {
+		err = c.clone(filepath.Join(from, entries[i].Name()), filepath.Join(to, entries[i].Name()), false)
+	}
+	return err
+}
+
+// cloneFile shares the blocks where the file system can, as copy_file_range does.
+func cloneFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	made, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(made, source)
+	return errors.Join(err, made.Close())
+}
+
+// hasAttributes reports whether a program may have set any. Those of a security module come with each new file.
+func hasAttributes(path string) bool {
+	var names [256]byte
+	size, err := unix.Llistxattr(path, names[:])
+	listed := names[:max(size, 0)]
+	return errors.Is(err, unix.ERANGE) || bytes.Contains(listed, []byte("user.")) || bytes.Contains(listed, []byte("system.posix_acl"))
+}
