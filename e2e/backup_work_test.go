@@ -63,7 +63,7 @@ func TestSnapshotsOutliveARestore(t *testing.T) {
 	landed := strings.TrimSpace(c.sh("branchyard counter add n 1; branchyard snapshot"))
 	c.sh("echo new > moves; echo theirs > clash; echo theirs >> NEWS")
 	c.ok("campaign", "start", "heirs", "--from", current, "--parallel", "1", campaignFile(t,
-		shellLine("heir", "branchyard message receive go --wait 10m; cat ~/chat/log; git status -s"), shellLine("rival", "true")))
+		shellLine("heir", "branchyard message receive go --wait 10m; cat ~/chat/log; git show --name-only"), shellLine("rival", "true")))
 
 	c, said := c.restored()
 	contains(t, said, "saved 4 snapshots", "restored 4 snapshots")

@@ -225,3 +225,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [a-proven-base](a-proven-base.md) | What does a git import take for its base, and when does it refuse? |
 | [where-the-bytes-came-from](where-the-bytes-came-from.md) | When does a checkpoint, an archive or an older branch undo another run's commit? |
 | [exact-shortcuts](exact-shortcuts.md) | When may a kept set-up or a check ahead stand for the real one, and what does that cost? |
+| [git-in-a-backup](git-in-a-backup.md) | How does a snapshot's repository reach a cluster that has none of its history? |

@@ -21,18 +21,21 @@ def refused():
 `
 	const inTar, inTable = "tarfile.open('f').extractfile('a').read().decode()", "sqlite3.connect('file:f?immutable=1', uri=True).execute('select v from t').fetchone()[0]"
 	for write, read := range map[string]string{
-		"w = open('f', 'w'); w.write('mi'); writers.save_all(); w.write('ne')":                       "open('f').read()",
-		"w = gzip.open('f', 'wt'); w.write('mine')":                                                  "gzip.open('f', 'rt').read()",
-		"w = bz2.open(open('f', 'wb'), 'wt'); w.write('mine')":                                       "bz2.open('f', 'rt').read()",
-		"w = lzma.open('f', 'wb'); w.write(b'mine')":                                                 "lzma.open('f', 'rt').read()",
-		"z = zipfile.ZipFile('f', 'w'); w = io.TextIOWrapper(z.open('a', 'w')); w.write('mine')":     "zipfile.ZipFile('f').read('a').decode()",
-		"w = member(tarfile.open('f', 'w:gz'))":                                                      inTar,
-		"w = member(tarfile.open('f', 'w|xz'))":                                                      inTar,
-		"w = shelve.open('f', writeback=True); w['k'] = []; w['k'].append('mine')":                   "shelve.open('f')['k'][0]",
-		"db = database('wal'); writers.save_all(); db.execute('select * from t').fetchall()":         inTable,
-		"db = database('delete'); db.execute('delete from t')":                                       inTable,
-		"db = database('wal'); db.execute('delete from t'); writers.save_all(); db.rollback()":       inTable,
-		"m = gzip.open(io.BytesIO(), 'wb'); writers.save_all(); m.write(b'x'); db = database('wal')": inTable,
+		"w = open('f', 'w'); w.write('mi'); writers.save_all(); w.write('ne')":                                             "open('f').read()",
+		"w = gzip.open('f', 'wt'); w.write('mine')":                                                                        "gzip.open('f', 'rt').read()",
+		"w = bz2.open(open('f', 'wb'), 'wt'); w.write('mine')":                                                             "bz2.open('f', 'rt').read()",
+		"w = lzma.open('f', 'wb'); w.write(b'mine')":                                                                       "lzma.open('f', 'rt').read()",
+		"z = zipfile.ZipFile('f', 'w'); w = io.TextIOWrapper(z.open('a', 'w')); w.write('mine')":                           "zipfile.ZipFile('f').read('a').decode()",
+		"w = member(tarfile.open('f', 'w:gz'))":                                                                            inTar,
+		"w = member(tarfile.open('f', 'w|xz'))":                                                                            inTar,
+		"w = shelve.open('f', writeback=True); w['k'] = []; w['k'].append('mine')":                                         "shelve.open('f')['k'][0]",
+		"db = database('wal'); writers.save_all(); db.execute('select * from t').fetchall()":                               inTable,
+		"db = database('wal'); db.execute('pragma locking_mode=exclusive'); db.execute('update t set v = v'); db.commit()": inTable,
+		"open('f', 'w').write('mine'); w = open('f-journal', 'w'); w.write('text')":                                        "open('f').read()",
+		"w = shelve.open('f'); w['k'] = 'mine'; w.close(); w = shelve.open('f', 'r', writeback=True); w['k']":              "shelve.open('f')['k']",
+		"db = database('delete'); db.execute('delete from t')":                                                             inTable,
+		"db = database('wal'); db.execute('delete from t'); writers.save_all(); db.rollback()":                             inTable,
+		"m = gzip.open(io.BytesIO(), 'wb'); writers.save_all(); m.write(b'x'); db = database('wal')":                       inTable,
 		`db = database('delete'); db.execute('pragma cache_size=1'); db.execute('update t set v = zeroblob(1000000)')
 assert refused(); db.rollback()`: inTable,
 	} {

@@ -1097,3 +1097,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A kept set-up left a secret on the worker's disk](setup-leaves-a-secret-on-the-workers-disk.md) | checks | fixed |
 | [Set-ups and idle caches filled a worker's disk](set-ups-fill-the-disk.md) | checks | fixed |
 | [`submit --mend` exited 7 after dropping a write](exit-7-drops-a-write.md) | checks | fixed |
+| [A restored snapshot lost what git held](restored-snapshot-drops-a-work-trees-edit.md) | backups | fixed |
+| [A restored snapshot hid a changed source from `make`](restored-snapshot-hides-a-changed-source.md) | backups | fixed |

@@ -22,6 +22,8 @@ SYNCED = {"shelve.Shelf": "sync", "dbm.dumb._Database": "sync", "mailbox._single
 # The attributes under which a writer keeps the next one down.
 BENEATH = "buffer", "raw", "_zipfile", "fileobj", "_fileobj", "fp", "_fp", "_file"
 DEEPEST = 16
+# How each of SQLite's journals begins while its database is not whole without it.
+JOURNALS = {"wal": b"\x37\x7f\x06", "journal": b"\xd9\xd5\x05"}
 
 
 def save_all() -> None:
@@ -32,7 +34,10 @@ def save_all() -> None:
     for kind, method in synced.items():
         for writer in writers:
             if kind and isinstance(writer, kind):
-                getattr(writer, method)()
+                with contextlib.suppress(Exception):  # as an exit does, for one that is read-only or closed
+                    getattr(writer, method)()
+    if "_dbm" in sys.modules or "_gdbm" in sys.modules:
+        _save_dbms()
     for stream in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
         if stream is not None:
             with contextlib.suppress(OSError, ValueError, AttributeError):  # closed, detached, or no stream at all
@@ -70,13 +75,16 @@ def _layers(writer: Any) -> list[Any]:
 
 def _written_file(lowest: Any) -> int | None:
     """Return the descriptor of a regular file that is open for writing. A pipe might block."""
-    import fcntl  # Windows has none, and uses the rest of the package
     try:
         file: int = lowest.fd if hasattr(lowest, "fd") else lowest.fileno()  # the first is for a tar stream
-        writes = fcntl.fcntl(file, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
-        return file if writes and stat.S_ISREG(os.fstat(file).st_mode) else None
+        return file if _is_written(file) and stat.S_ISREG(os.fstat(file).st_mode) else None
     except (OSError, ValueError, AttributeError, TypeError):  # it is closed, or no file is beneath it
         return None
+
+
+def _is_written(file: int) -> bool:
+    import fcntl  # Windows has none, and uses the rest of the package
+    return fcntl.fcntl(file, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
 
 
 def _path_of(file: int) -> str:
@@ -90,24 +98,58 @@ def _in_workspace(file: int) -> bool:
     return _path_of(file).startswith(WORKSPACE + "/")
 
 
+def _open_paths() -> list[str]:
+    return [_path_of(file) for file in map(int, os.listdir("/proc/self/fd")) if _in_workspace(file)]
+
+
+def _save_dbms() -> None:
+    """These are written in C, so the collector knows only what refers to them. One of dbm.ndbm can only be closed."""
+    import traceback
+    held = gc.get_referents(*gc.get_objects())
+    for frame in sys._current_frames().values():
+        for caller, _ in traceback.walk_stack(frame):
+            held += caller.f_locals.values()
+    writes = any(_path_of(file).endswith((".db", ".pag")) and _in_workspace(file) and _is_written(file)
+                 for file in map(int, os.listdir("/proc/self/fd")))
+    for found in held:
+        if (module := type(found).__module__) == "_gdbm" or module == "_dbm" and writes:
+            with contextlib.suppress(Exception):  # it is closed, or is the module's error
+                found.sync() if module == "_gdbm" else found.close()
+
+
 def _save_databases() -> None:
     """Leave each SQLite database whole without its journal, which is often scratch. The connections stay open."""
-    for file in filter(_in_workspace, map(int, os.listdir("/proc/self/fd"))):
-        database, _, suffix = _path_of(file).rpartition("-")
-        if suffix not in ("wal", "journal") or not os.path.isfile(database):
+    for path in _open_paths():
+        database, _, suffix = path.rpartition("-")
+        if suffix not in JOURNALS or not os.path.isfile(database):
             continue
-        with open(f"{database}-{suffix}", "rb") as journal:  # SQLite locks neither, so closing it frees no lock
-            is_blank = journal.read(1) in (b"", b"\0")
-        if not is_blank and (suffix == "journal" or not _checkpoint(database)):
+        with open(path, "rb") as journal:  # SQLite locks neither, so closing it frees no lock
+            is_live = journal.read(3) == JOURNALS[suffix]
+        if is_live and (suffix == "journal" or not _checkpoint(database)) and not _is_ignored(database):
             raise OSError(errno.EBUSY, "close this database before submitting, since it is in use", database)
+
+
+def _is_ignored(path: str) -> bool:
+    import subprocess
+    try:
+        return subprocess.run(["git", "check-ignore", "-q", path], cwd=WORKSPACE, capture_output=True).returncode == 0
+    except FileNotFoundError:
+        return False
 
 
 def _checkpoint(database: str) -> bool:
     """Copy a write-ahead log into its database, and say whether all of it is there."""
     import sqlite3
-    try:
-        with contextlib.closing(sqlite3.connect(database, timeout=0)) as connection:
-            _, logged, copied = connection.execute("pragma wal_checkpoint(truncate)").fetchone()
-    except sqlite3.Error:  # it is locked
-        return False
-    return bool(0 <= logged == copied)
+
+    def through(connection: sqlite3.Connection) -> bool:
+        try:
+            cursor = sqlite3.Cursor(connection)  # which has no row factory
+            if cursor.execute("pragma database_list").fetchone()[2] != database:
+                return False
+            _, logged, copied = cursor.execute("pragma wal_checkpoint(truncate)").fetchone()
+        except sqlite3.Error:  # it is locked, closed or another thread's
+            return False
+        return bool(0 <= logged == copied)
+
+    with contextlib.closing(sqlite3.connect(database, timeout=0)) as fresh:  # the program's own may have it locked
+        return through(fresh) or any(through(own) for own in gc.get_objects() if type(own) is sqlite3.Connection)

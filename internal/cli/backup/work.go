@@ -32,7 +32,7 @@ func (w *writer) putWork(ctx context.Context, cluster *client.Client, policy *ap
 	request := &api.BackupRequest{At: w.Version, Oldest: oldest, Policy: policy.Text, PolicyVersion: policy.Version}
 	return cluster.BackUpSnapshots(ctx, request, func(snapshot *api.SnapshotPart) error {
 		if snapshot.Unusable != "" {
-			note := fmt.Sprintf("snapshot %s is left out, since it can no longer land: %s", snapshot.Id, snapshot.Unusable)
+			note := fmt.Sprintf("snapshot %s is left out, since it could not land after a restore: %s", snapshot.Id, snapshot.Unusable)
 			w.Notes = append(w.Notes, note)
 			return nil
 		}

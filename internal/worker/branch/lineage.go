@@ -84,7 +84,9 @@ func (e *entry) mayBackUp(of *entry) bool {
 		names, former = names[1:], former[1:]
 	}
 	isNewWord := func(name string) bool { return !slices.Contains(former, name) && backupWords().MatchString(name) }
-	return e.follows || extends(names[0], former[0]) || extends(baseName(e.path), baseName(of.path)) || slices.ContainsFunc(names, isNewWord)
+	stem := func(name string) string { stem, _, _ := strings.Cut(strings.TrimLeft(name, "."), "."); return stem }
+	isVariant := len(names)+len(former) == 2 && stem(names[0]) == stem(former[0]) // as .env is of .env.example
+	return e.follows || isVariant || extends(names[0], former[0]) || extends(baseName(e.path), baseName(of.path)) || slices.ContainsFunc(names, isNewWord)
 }
 
 func (e *entry) comesFrom(other *entry) bool {

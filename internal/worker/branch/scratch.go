@@ -38,7 +38,11 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 	ignored = Ignored{b.leftOut.Files, slices.Clone(b.leftOut.Names)}
 	for _, e := range b.entries {
 		partial := access.IsPartial(e.path) && !e.wasFile() // even if git's index has it
-		if e.file == nil || e.isTracked() && !e.isDisplaced() && !e.file.isSpecial() && !partial {
+		isCopy, err := b.isCopy(e)
+		if err != nil {
+			return nil, Ignored{}, err
+		}
+		if e.file == nil || e.isTracked() && !e.isDisplaced() && !isCopy && !e.file.isSpecial() && !partial {
 			continue
 		}
 		if b.ctx.Err() != nil {
@@ -69,6 +73,18 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 	}
 	slices.Sort(ignored.Names)
 	return scratch, Ignored{ignored.Files + len(scratch), slices.Compact(ignored.Names)}, nil
+}
+
+// isCopy reports whether a file was moved from a path that has its committed bytes again, so that nothing is lost without it.
+func (b *Branch) isCopy(e *entry) (bool, error) {
+	if e.file == nil || !e.tracked {
+		return false, nil
+	}
+	home := e.home()
+	if home == nil || home == e || home.file == nil || !home.wasFile() {
+		return false, nil
+	}
+	return b.sameContent(home.file, b.originOf(home))
 }
 
 // ignoredName is Matcher.Ignores for a file that is not tracked. Many programs rewrite a file by making it anew. So if

@@ -41,8 +41,8 @@ type buildTools struct {
 	lookedAt map[string]uint32
 	// writtenUnder has those that were running the last writer of each file that is in doubt.
 	writtenUnder map[string][]uint32
-	// metFirst has what each has looked at first since the last move: see meet.
-	metFirst map[uint32]meeting
+	// ruleFiles are those that any has looked at.
+	ruleFiles map[string]bool
 }
 
 // AwaitsBuildTool reports whether the branch must hear of every Stat of a path. It records no read.
@@ -77,14 +77,16 @@ func (f FS) noteLook(path string) {
 		b.dateFolders()
 	}
 	if known.seen == nil {
-		known.seen, known.lookedAt = map[uint32]bool{}, map[string]uint32{}
+		known.seen, known.lookedAt, known.ruleFiles = map[uint32]bool{}, map[string]uint32{}, map[string]bool{}
 	}
 	if !known.seen[tool] {
 		known.seen[tool] = true
 		known.starts.Add(1)
 	}
-	if e != nil && e.wasUnmarked() {
-		b.meet(tool, e)
+	if e != nil && holdsRules(path) {
+		known.ruleFiles[path] = true
+	} else if e != nil && e.wasUnmarked() {
+		b.orderByRules(e)
 	}
 	switch {
 	case e == nil || !e.wasUnmarked():

@@ -454,6 +454,7 @@ func TestAnUnmarkedOutputIsOlderThanItsSourceWhoeverWroteIt(t *testing.T) {
 	for _, rules := range []makefile{{{"a", "b"}}, {{"b", "a"}}} {
 		s := newStory(t, 0)
 		s.rules = rules
+		land(t, s.w, write("Makefile", fmt.Sprintf("all: lint %s\nlint: %s\n%[1]s: %[2]s\n\tcp $< $@\n", rules[0][0], rules[0][1])))
 		b, rival := s.branch(), s.branch()
 		s.program(b, false).read("a")
 		s.program(b, false).write("b", "ours")
@@ -461,7 +462,10 @@ func TestAnUnmarkedOutputIsOlderThanItsSourceWhoeverWroteIt(t *testing.T) {
 		s.w.Commit(rival)
 		_, err := b.Refresh(s.w)
 		must(t, err)
-		s.program(b, true).make(rules[0][0], false)
+		tool := s.program(b, true)
+		tool.asMake().glance("Makefile")
+		tool.asMake().glance(rules[0][1]) // for lint
+		tool.make(rules[0][0], false)
 	}
 }
 

@@ -3,6 +3,7 @@
 // A snapshot's reads are true at an old version, and a backup holds only its own. So Export moves each snapshot to the
 // backup's version. Each stale read stays owed, with its diff and any write that rested on it, so a run from the
 // snapshot must still refresh or repair before it lands. Bind then points the reads at the restored files.
+// Its git repository goes the same way: see gitrepo.Repository.Detach.
 package snapshotbackup
 
 import (
@@ -19,6 +20,8 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/searchclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -29,6 +32,8 @@ import (
 
 // lookupBatch is how many names are looked up at once.
 const lookupBatch = 1024
+
+const gitCacheBytes = 16 << 20
 
 // Converter implements gateway.SnapshotConverter.
 type Converter struct {
@@ -49,7 +54,7 @@ func (c Converter) Export(
 	}
 	all = slices.DeleteFunc(all, func(id string) bool { return id <= request.After })
 	config := &pb.Config{Tenants: tenants, Policy: request.Policy, PolicyVersion: request.PolicyVersion}
-	w := &world{c.TempDir, stores, searchclient.New(stores), branch.NewSettings(config), request.At, index}
+	w := &world{c.TempDir, stores, searchclient.New(stores), branch.NewSettings(config), gitrepo.NewCache(gitCacheBytes), request.At, request.GetOldest(), index}
 	for ids := range slices.Chunk(all, lookupBatch) {
 		markers := make([]string, len(ids))
 		for i, id := range ids {
@@ -86,7 +91,7 @@ func (w *world) export(ctx context.Context, id string, visit func(*api.SnapshotP
 	}
 	part := &api.SnapshotPart{Id: id, Tenant: end.Receipt.Tenant}
 	switch err := w.advance(ctx, part.Tenant, saved); {
-	case errors.Is(err, branch.ErrForbidden), errors.Is(err, limits.ErrExceeded):
+	case errors.Is(err, branch.ErrForbidden), errors.Is(err, limits.ErrExceeded), errors.Is(err, errSpoilt):
 		part.Unusable = err.Error()
 	case err != nil:
 		return err
@@ -96,11 +101,11 @@ func (w *world) export(ctx context.Context, id string, visit func(*api.SnapshotP
 	return visit(part)
 }
 
-// advance moves a snapshot to the world's version. Its git repository is made of the history, and so is dropped.
+// advance moves a snapshot to the world's version, as a run from it would. Only its branch and its repository change.
 func (w *world) advance(ctx context.Context, name string, saved *pb.SavedRun) error {
-	saved.Repository = nil
-	branch.DropGitDir(saved.Branch)
 	tenant := w.settings.Tenants[name]
+	branch.RelinkWorkTrees(saved.Branch)
+	lifecycle.ScreenRepository(saved, tenant)
 	b := branch.New(ctx, w, branch.Options{
 		Version: w.version, Tenant: tenant, Resumes: true, RunsChecks: true,
 		Searches: w.searches.For(name, memorypool.Share{}, func(time.Duration) {}),
@@ -116,6 +121,11 @@ func (w *world) advance(ctx context.Context, name string, saved *pb.SavedRun) er
 	}
 	if len(stale) > 0 {
 		if err := b.OweStaleReads(w); err != nil {
+			return err
+		}
+	}
+	if saved.Repository != nil {
+		if err := w.detach(ctx, b, tenant, saved); err != nil {
 			return err
 		}
 	}
@@ -135,6 +145,9 @@ func (Converter) Bind(ctx context.Context, at storeclient.Snapshot, encoded []by
 	}
 	saved.Branch.Version, saved.Branch.Origin = at.Version, at.Version
 	forgetVersions(saved)
+	if err := attach(saved, at.Version); err != nil {
+		return nil, err
+	}
 	looked := slices.DeleteFunc(slices.Clone(saved.Branch.Entries), func(e *pb.SavedEntry) bool { return e.Base == nil })
 	for entries := range slices.Chunk(looked, lookupBatch) {
 		if err := bindEntries(ctx, at, entries); err != nil {
@@ -147,6 +160,7 @@ func (Converter) Bind(ctx context.Context, at storeclient.Snapshot, encoded []by
 // forgetVersions takes the old cluster's versions out of what a snapshot owes. Here they are other commits', or yet to come.
 func forgetVersions(saved *pb.SavedRun) {
 	saved.Branch.StaleSince = 0
+	forgetArrivals(saved.Branch)
 	if origin := saved.Provenance; origin != nil {
 		if origin.Since = saved.Branch.Version; origin.Refreshed || origin.Exported || len(saved.Branch.Debts) > 0 {
 			origin.Since = 0 // so any line may be a rival's
@@ -166,6 +180,22 @@ func forgetVersions(saved *pb.SavedRun) {
 	}
 	for _, report := range reports {
 		report.Version = 0
+	}
+}
+
+// forgetArrivals has every restored file count as one that a move may have brought, since they all have one version.
+// So the branch's outputs from before a move stay older than its sources, at the cost of a rebuild.
+func forgetArrivals(saved *pb.SavedBranch) {
+	var allArrivedNs int64
+	for _, arrival := range saved.Arrivals {
+		if arrival.Seen, arrival.Head = 0, saved.Version; arrival.Whole {
+			allArrivedNs = arrival.LastNs
+		}
+	}
+	for _, e := range saved.Entries {
+		if e.ShownNs <= allArrivedNs && allArrivedNs != 0 { // it would be older than files that it followed
+			e.TimeShown, e.ShownNs = false, 0
+		}
 	}
 }
 
@@ -199,11 +229,13 @@ func bindEntries(ctx context.Context, at storeclient.Snapshot, entries []*pb.Sav
 // A world is a branch.World whose head is the backup's version. As a branch.Judge it remembers no change, so the
 // branch compares each of its reads with the stores.
 type world struct {
-	tempDir        string
-	stores         *storeclient.Client
-	searches       *searchclient.Client
-	settings       *branch.Settings
-	version, index uint64
+	tempDir  string
+	stores   *storeclient.Client
+	searches *searchclient.Client
+	settings *branch.Settings
+	gitCache *gitrepo.Cache
+	// The history is held from oldest on.
+	version, oldest, index uint64
 }
 
 func (w *world) At(version uint64) branch.Snapshot { return w.stores.At(api.DefaultTenant, version) }

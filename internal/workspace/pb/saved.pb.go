@@ -53,6 +53,8 @@ type SavedRun struct {
 	Unheard bool `protobuf:"varint,160,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// SavedRepository.undone, of repositories that were dropped.
 	Undone []string `protobuf:"bytes,161,rep,name=undone,proto3" json:"undone,omitempty"`
+	// In a backup it takes the place of repository, so that an older program, which could not attach it, does without.
+	Detached *SavedRepository `protobuf:"bytes,200,opt,name=detached,proto3" json:"detached,omitempty"`
 	// It is there whether or not the repository is. Release 0.6 and earlier did not save it.
 	Provenance *SavedProvenance `protobuf:"bytes,170,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	// What the receipt is to say of the work that was left in a stash or a side branch.
@@ -203,6 +205,13 @@ func (x *SavedRun) GetUndone() []string {
 	return nil
 }
 
+func (x *SavedRun) GetDetached() *SavedRepository {
+	if x != nil {
+		return x.Detached
+	}
+	return nil
+}
+
 func (x *SavedRun) GetProvenance() *SavedProvenance {
 	if x != nil {
 		return x.Provenance
@@ -320,7 +329,9 @@ type SavedRepository struct {
 	PastHead  []byte `protobuf:"bytes,13,opt,name=past_head,json=pastHead,proto3" json:"past_head,omitempty"`
 	PastFiles []byte `protobuf:"bytes,14,opt,name=past_files,json=pastFiles,proto3" json:"past_files,omitempty"`
 	// The commits of single versions up to base, oldest first. Each has only base, head, commits, view and name.
-	Older         []*SavedRepository `protobuf:"bytes,15,rep,name=older,proto3" json:"older,omitempty"`
+	Older []*SavedRepository `protobuf:"bytes,15,rep,name=older,proto3" json:"older,omitempty"`
+	// Set if it has come from another cluster.
+	Label         *SavedRepository_Label `protobuf:"bytes,200,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +467,13 @@ func (x *SavedRepository) GetPastFiles() []byte {
 func (x *SavedRepository) GetOlder() []*SavedRepository {
 	if x != nil {
 		return x.Older
+	}
+	return nil
+}
+
+func (x *SavedRepository) GetLabel() *SavedRepository_Label {
+	if x != nil {
+		return x.Label
 	}
 	return nil
 }
@@ -1749,6 +1767,76 @@ func (x *SavedCalls) GetPassedOn() bool {
 	return false
 }
 
+// A Label has the name, the base and the commits' versions that a trunk had there. They only go into its trees' ids.
+type SavedRepository_Label struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Base     uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
+	Versions []uint64               `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// The directories of its tip that the copies of older trees refer into.
+	Shared        []string `protobuf:"bytes,4,rep,name=shared,proto3" json:"shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRepository_Label) Reset() {
+	*x = SavedRepository_Label{}
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRepository_Label) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRepository_Label) ProtoMessage() {}
+
+func (x *SavedRepository_Label) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRepository_Label.ProtoReflect.Descriptor instead.
+func (*SavedRepository_Label) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *SavedRepository_Label) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SavedRepository_Label) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *SavedRepository_Label) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *SavedRepository_Label) GetShared() []string {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
 type SavedRepository_Commit struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Version      uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1764,7 +1852,7 @@ type SavedRepository_Commit struct {
 
 func (x *SavedRepository_Commit) Reset() {
 	*x = SavedRepository_Commit{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1864,7 @@ func (x *SavedRepository_Commit) String() string {
 func (*SavedRepository_Commit) ProtoMessage() {}
 
 func (x *SavedRepository_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1877,7 @@ func (x *SavedRepository_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRepository_Commit.ProtoReflect.Descriptor instead.
 func (*SavedRepository_Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2, 0}
+	return file_branchyard_cluster_saved_proto_rawDescGZIP(), []int{2, 1}
 }
 
 func (x *SavedRepository_Commit) GetVersion() uint64 {
@@ -1845,7 +1933,7 @@ type SavedSearch_OwnPath struct {
 
 func (x *SavedSearch_OwnPath) Reset() {
 	*x = SavedSearch_OwnPath{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1945,7 @@ func (x *SavedSearch_OwnPath) String() string {
 func (*SavedSearch_OwnPath) ProtoMessage() {}
 
 func (x *SavedSearch_OwnPath) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1996,7 @@ type SavedCalls_Command struct {
 
 func (x *SavedCalls_Command) Reset() {
 	*x = SavedCalls_Command{}
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2008,7 @@ func (x *SavedCalls_Command) String() string {
 func (*SavedCalls_Command) ProtoMessage() {}
 
 func (x *SavedCalls_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_saved_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_saved_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2070,7 @@ var File_branchyard_cluster_saved_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xe3\x05\n" +
+	"\x1ebranchyard/cluster/saved.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x1fbranchyard/cluster/worker.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xa5\x06\n" +
 	"\bSavedRun\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x128\n" +
 	"\x06branch\x18\x82\x01 \x01(\v2\x1f.branchyard.cluster.SavedBranchR\x06branch\x12\x19\n" +
@@ -2002,7 +2090,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"repository\x121\n" +
 	"\asandbox\x18\x8e\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\asandbox\x12\x19\n" +
 	"\aunheard\x18\xa0\x01 \x01(\bR\aunheard\x12\x17\n" +
-	"\x06undone\x18\xa1\x01 \x03(\tR\x06undone\x12D\n" +
+	"\x06undone\x18\xa1\x01 \x03(\tR\x06undone\x12@\n" +
+	"\bdetached\x18\xc8\x01 \x01(\v2#.branchyard.cluster.SavedRepositoryR\bdetached\x12D\n" +
 	"\n" +
 	"provenance\x18\xaa\x01 \x01(\v2#.branchyard.cluster.SavedProvenanceR\n" +
 	"provenance\x12\x15\n" +
@@ -2012,7 +2101,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\trefreshed\x18\x02 \x01(\bR\trefreshed\x12\x19\n" +
 	"\bused_git\x18\x03 \x01(\bR\ausedGit\x12\x1a\n" +
 	"\bexported\x18\x04 \x01(\bR\bexported\x12\x16\n" +
-	"\x06undone\x18\x05 \x03(\tR\x06undone\"\xfd\x04\n" +
+	"\x06undone\x18\x05 \x03(\tR\x06undone\"\xa4\x06\n" +
 	"\x0fSavedRepository\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +
@@ -2032,7 +2121,13 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\tpast_head\x18\r \x01(\fR\bpastHead\x12\x1d\n" +
 	"\n" +
 	"past_files\x18\x0e \x01(\fR\tpastFiles\x129\n" +
-	"\x05older\x18\x0f \x03(\v2#.branchyard.cluster.SavedRepositoryR\x05older\x1a\x99\x01\n" +
+	"\x05older\x18\x0f \x03(\v2#.branchyard.cluster.SavedRepositoryR\x05older\x12@\n" +
+	"\x05label\x18\xc8\x01 \x01(\v2).branchyard.cluster.SavedRepository.LabelR\x05label\x1ac\n" +
+	"\x05Label\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x16\n" +
+	"\x06shared\x18\x04 \x03(\tR\x06shared\x1a\x99\x01\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -2220,7 +2315,7 @@ func file_branchyard_cluster_saved_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_saved_proto_rawDescData
 }
 
-var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_branchyard_cluster_saved_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedRun)(nil),               // 0: branchyard.cluster.SavedRun
 	(*SavedProvenance)(nil),        // 1: branchyard.cluster.SavedProvenance
@@ -2235,22 +2330,23 @@ var file_branchyard_cluster_saved_proto_goTypes = []any{
 	(*SavedStale)(nil),             // 10: branchyard.cluster.SavedStale
 	(*SavedMove)(nil),              // 11: branchyard.cluster.SavedMove
 	(*SavedCalls)(nil),             // 12: branchyard.cluster.SavedCalls
-	(*SavedRepository_Commit)(nil), // 13: branchyard.cluster.SavedRepository.Commit
-	nil,                            // 14: branchyard.cluster.SavedBranch.DroppedByEntry
-	nil,                            // 15: branchyard.cluster.SavedDraft.TypedEntry
-	(*SavedSearch_OwnPath)(nil),    // 16: branchyard.cluster.SavedSearch.OwnPath
-	nil,                            // 17: branchyard.cluster.SavedCalls.ExtensionsEntry
-	(*SavedCalls_Command)(nil),     // 18: branchyard.cluster.SavedCalls.Command
-	(*api.RunSpec)(nil),            // 19: branchyard.v1.RunSpec
-	(*Mutation)(nil),               // 20: branchyard.cluster.Mutation
-	(*Dropped)(nil),                // 21: branchyard.cluster.Dropped
-	(*Entry)(nil),                  // 22: branchyard.cluster.Entry
-	(*Age)(nil),                    // 23: branchyard.cluster.Age
-	(*Search)(nil),                 // 24: branchyard.cluster.Search
-	(*Output)(nil),                 // 25: branchyard.cluster.Output
-	(*api.BranchConflict)(nil),     // 26: branchyard.v1.BranchConflict
-	(*Splice)(nil),                 // 27: branchyard.cluster.Splice
-	(*api.OutputFrame)(nil),        // 28: branchyard.v1.OutputFrame
+	(*SavedRepository_Label)(nil),  // 13: branchyard.cluster.SavedRepository.Label
+	(*SavedRepository_Commit)(nil), // 14: branchyard.cluster.SavedRepository.Commit
+	nil,                            // 15: branchyard.cluster.SavedBranch.DroppedByEntry
+	nil,                            // 16: branchyard.cluster.SavedDraft.TypedEntry
+	(*SavedSearch_OwnPath)(nil),    // 17: branchyard.cluster.SavedSearch.OwnPath
+	nil,                            // 18: branchyard.cluster.SavedCalls.ExtensionsEntry
+	(*SavedCalls_Command)(nil),     // 19: branchyard.cluster.SavedCalls.Command
+	(*api.RunSpec)(nil),            // 20: branchyard.v1.RunSpec
+	(*Mutation)(nil),               // 21: branchyard.cluster.Mutation
+	(*Dropped)(nil),                // 22: branchyard.cluster.Dropped
+	(*Entry)(nil),                  // 23: branchyard.cluster.Entry
+	(*Age)(nil),                    // 24: branchyard.cluster.Age
+	(*Search)(nil),                 // 25: branchyard.cluster.Search
+	(*Output)(nil),                 // 26: branchyard.cluster.Output
+	(*api.BranchConflict)(nil),     // 27: branchyard.v1.BranchConflict
+	(*Splice)(nil),                 // 28: branchyard.cluster.Splice
+	(*api.OutputFrame)(nil),        // 29: branchyard.v1.OutputFrame
 }
 var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	3,  // 0: branchyard.cluster.SavedRun.branch:type_name -> branchyard.cluster.SavedBranch
@@ -2258,41 +2354,43 @@ var file_branchyard_cluster_saved_proto_depIdxs = []int32{
 	10, // 2: branchyard.cluster.SavedRun.undelivered:type_name -> branchyard.cluster.SavedStale
 	11, // 3: branchyard.cluster.SavedRun.move:type_name -> branchyard.cluster.SavedMove
 	2,  // 4: branchyard.cluster.SavedRun.repository:type_name -> branchyard.cluster.SavedRepository
-	19, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
-	1,  // 6: branchyard.cluster.SavedRun.provenance:type_name -> branchyard.cluster.SavedProvenance
-	13, // 7: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
-	2,  // 8: branchyard.cluster.SavedRepository.older:type_name -> branchyard.cluster.SavedRepository
-	5,  // 9: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
-	8,  // 10: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
-	20, // 11: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
-	9,  // 12: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
-	14, // 13: branchyard.cluster.SavedBranch.dropped_by:type_name -> branchyard.cluster.SavedBranch.DroppedByEntry
-	21, // 14: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
-	4,  // 15: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
-	10, // 16: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
-	22, // 17: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
-	22, // 18: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
-	6,  // 19: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
-	23, // 20: branchyard.cluster.SavedFile.age:type_name -> branchyard.cluster.Age
-	7,  // 21: branchyard.cluster.SavedFile.draft:type_name -> branchyard.cluster.SavedDraft
-	15, // 22: branchyard.cluster.SavedDraft.typed:type_name -> branchyard.cluster.SavedDraft.TypedEntry
-	24, // 23: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
-	16, // 24: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
-	10, // 25: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
-	22, // 26: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
-	25, // 27: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
-	25, // 28: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
-	12, // 29: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
-	18, // 30: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
-	26, // 31: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
-	17, // 32: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
-	27, // 33: branchyard.cluster.SavedDraft.TypedEntry.value:type_name -> branchyard.cluster.Splice
-	28, // 34: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	20, // 5: branchyard.cluster.SavedRun.sandbox:type_name -> branchyard.v1.RunSpec
+	2,  // 6: branchyard.cluster.SavedRun.detached:type_name -> branchyard.cluster.SavedRepository
+	1,  // 7: branchyard.cluster.SavedRun.provenance:type_name -> branchyard.cluster.SavedProvenance
+	14, // 8: branchyard.cluster.SavedRepository.commits:type_name -> branchyard.cluster.SavedRepository.Commit
+	2,  // 9: branchyard.cluster.SavedRepository.older:type_name -> branchyard.cluster.SavedRepository
+	13, // 10: branchyard.cluster.SavedRepository.label:type_name -> branchyard.cluster.SavedRepository.Label
+	5,  // 11: branchyard.cluster.SavedBranch.entries:type_name -> branchyard.cluster.SavedEntry
+	8,  // 12: branchyard.cluster.SavedBranch.searches:type_name -> branchyard.cluster.SavedSearch
+	21, // 13: branchyard.cluster.SavedBranch.values:type_name -> branchyard.cluster.Mutation
+	9,  // 14: branchyard.cluster.SavedBranch.debts:type_name -> branchyard.cluster.SavedDebt
+	15, // 15: branchyard.cluster.SavedBranch.dropped_by:type_name -> branchyard.cluster.SavedBranch.DroppedByEntry
+	22, // 16: branchyard.cluster.SavedBranch.dropped_writes:type_name -> branchyard.cluster.Dropped
+	4,  // 17: branchyard.cluster.SavedBranch.arrivals:type_name -> branchyard.cluster.SavedArrival
+	10, // 18: branchyard.cluster.SavedBranch.unreported:type_name -> branchyard.cluster.SavedStale
+	23, // 19: branchyard.cluster.SavedEntry.base:type_name -> branchyard.cluster.Entry
+	23, // 20: branchyard.cluster.SavedEntry.listing:type_name -> branchyard.cluster.Entry
+	6,  // 21: branchyard.cluster.SavedEntry.file:type_name -> branchyard.cluster.SavedFile
+	24, // 22: branchyard.cluster.SavedFile.age:type_name -> branchyard.cluster.Age
+	7,  // 23: branchyard.cluster.SavedFile.draft:type_name -> branchyard.cluster.SavedDraft
+	16, // 24: branchyard.cluster.SavedDraft.typed:type_name -> branchyard.cluster.SavedDraft.TypedEntry
+	25, // 25: branchyard.cluster.SavedSearch.spec:type_name -> branchyard.cluster.Search
+	17, // 26: branchyard.cluster.SavedSearch.own:type_name -> branchyard.cluster.SavedSearch.OwnPath
+	10, // 27: branchyard.cluster.SavedDebt.stale:type_name -> branchyard.cluster.SavedStale
+	23, // 28: branchyard.cluster.SavedDebt.reported:type_name -> branchyard.cluster.Entry
+	26, // 29: branchyard.cluster.SavedMove.start:type_name -> branchyard.cluster.Output
+	26, // 30: branchyard.cluster.SavedMove.end:type_name -> branchyard.cluster.Output
+	12, // 31: branchyard.cluster.SavedMove.calls:type_name -> branchyard.cluster.SavedCalls
+	19, // 32: branchyard.cluster.SavedCalls.commands:type_name -> branchyard.cluster.SavedCalls.Command
+	27, // 33: branchyard.cluster.SavedCalls.conflict:type_name -> branchyard.v1.BranchConflict
+	18, // 34: branchyard.cluster.SavedCalls.extensions:type_name -> branchyard.cluster.SavedCalls.ExtensionsEntry
+	28, // 35: branchyard.cluster.SavedDraft.TypedEntry.value:type_name -> branchyard.cluster.Splice
+	29, // 36: branchyard.cluster.SavedCalls.Command.output:type_name -> branchyard.v1.OutputFrame
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_saved_proto_init() }
@@ -2312,7 +2410,7 @@ func file_branchyard_cluster_saved_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_saved_proto_rawDesc), len(file_branchyard_cluster_saved_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

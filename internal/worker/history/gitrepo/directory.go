@@ -108,7 +108,9 @@ func (d *directory) identify() error {
 	}
 	imported := d.id
 	d.original = sync.OnceValues(func() (gitformat.Tree, error) { return d.t.imported.tree(imported) })
-	if imported == (gitformat.ID{}) {
+	if label := d.t.label; imported == (gitformat.ID{}) && label != nil {
+		d.id = madeUpID("tree", label.Name, label.Base, label.Versions[d.position], d.path)
+	} else if imported == (gitformat.ID{}) {
 		d.id = madeUpID("tree", d.t.name, d.t.base, changedBy.version, d.path)
 	}
 	return nil
@@ -119,6 +121,8 @@ func (d *directory) load() (gitformat.Tree, error) {
 	version := t.commits[d.position].version
 	if version > t.head {
 		return d.loadPending()
+	} else if d.isLost() {
+		return d.loadCopy()
 	}
 	if t.built.Load() && t.lastChange(d.path, len(t.commits)-1) == d.position {
 		version = t.head // which is likelier to be in a cache

@@ -21,18 +21,18 @@ type formerTrunks struct{ all, anchored []*trunk }
 func (f *formerTrunks) follow(from, to *trunk) {
 	if from.name != to.name || from.imported.ID != "" && from.imported.ID != to.imported.ID {
 		*f = formerTrunks{}
-	} else if to.base > from.base {
+	} else if to.base > from.base || from.label != nil {
 		f.all = append(f.all, from)
 	}
 }
 
-// regraft brings graftsPath up to date. It leaves out the former trunks that `retain` has cut and that no reference
+// regraft brings graftsPath up to date. It leaves out the former trunks that `retain` or a restore has cut and that no reference
 // needs, since `log -p` would die at them.
 func (r *Repository) regraft(t *trunk) (err error) {
 	referenced := sync.OnceValues(r.referencedCommits)
 	r.former.anchored = slices.DeleteFunc(slices.Clone(r.former.all), func(former *trunk) bool {
 		kept, errKeep := r.Keep(former.base)
-		if err = cmp.Or(err, errKeep); kept <= former.base {
+		if err = cmp.Or(err, errKeep); kept <= former.base && former.label == nil {
 			return false
 		}
 		starts, unknown := referenced()
@@ -48,8 +48,22 @@ func (t *trunk) hasAny(ids []gitformat.ID) bool {
 	return slices.ContainsFunc(t.commits, func(c *commit) bool { return c.importedTree == (gitformat.ID{}) && slices.Contains(ids, c.id) })
 }
 
-// referencedCommits returns the startingPoints of the references, in every work tree.
+// saved returns those that a snapshot needs. Any that has a label may make known what others refer to.
+func (f *formerTrunks) saved() []*trunk {
+	return slices.DeleteFunc(slices.Clone(f.all), func(t *trunk) bool { return t.label == nil && !slices.Contains(f.anchored, t) })
+}
+
+// referencedCommits returns the startingPoints of the references.
 func (r *Repository) referencedCommits() ([]gitformat.ID, error) {
+	ids, err := r.references()
+	if err != nil {
+		return nil, err
+	}
+	return r.startingPoints(ids)
+}
+
+// references returns the objects that they name, in every work tree.
+func (r *Repository) references() ([]gitformat.ID, error) {
 	refs, errRefs := r.filesUnder(".git/refs")
 	elsewhere, err := r.filesUnder(".git/worktrees")
 	if err := errors.Join(err, errRefs); err != nil {
@@ -65,7 +79,7 @@ func (r *Repository) referencedCommits() ([]gitformat.ID, error) {
 			ids = append(ids, id)
 		}
 	}
-	return r.startingPoints(ids)
+	return ids, nil
 }
 
 // withFormer returns some older versions and former trunks in one line, oldest first.

@@ -27,7 +27,7 @@ func NewPeek(ctx context.Context, r *Repository) *Peek {
 func (p *Peek) copyOf(t *trunk) *trunk {
 	if p.copies[t] == nil {
 		copied := p.apart.emptyTrunk(t.base, t.head, t.imported)
-		copied.name, copied.view, copied.hasSubmodules = t.name, t.view, t.hasSubmodules
+		copied.name, copied.label, copied.view, copied.hasSubmodules = t.name, t.label, t.view, t.hasSubmodules
 		copied.commits, copied.changes, copied.bulk = t.commits, t.changes, t.bulk
 		copied.built.Store(t.built.Load())
 		p.copies[t] = copied

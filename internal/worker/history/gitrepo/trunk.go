@@ -38,6 +38,8 @@ type trunk struct {
 	r *Repository
 	// name is part of the ids of its trees. It is set for the older commits of some files, and once the view has changed.
 	name string
+	// label is set if it has come from another cluster.
+	label *pb.SavedRepository_Label
 	// view has the prefixes that its trees show.
 	view          []string
 	hasSubmodules bool
