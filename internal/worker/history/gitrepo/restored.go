@@ -168,6 +168,9 @@ func (r *Repository) reviewRestore(path string, f *restoredFile) (err error) {
 		f.until = until
 	}
 	from := max(f.from, f.undone)
+	if from == fromArchive && r.restored.since == 0 { // after a restore, nothing says which text is older
+		from = fromCheckpoint
+	}
 	f.writer, f.from, f.undone = noWriter, fromAgent, fromAgent
 	if f.changes == nil {
 		return nil
