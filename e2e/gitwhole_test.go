@@ -23,8 +23,13 @@ func TestGitWritesAllOfACommitThatItFindsByItself(t *testing.T) {
 	shell(t, origin, `git switch -qc feature; echo new >> a/b/f; rm -r gone todir/f; mkdir -p todir/f new/deep; echo 1 | tee todir/f/g new/deep/f
 		git add -A; git commit -qm Feature; git switch -q main`)
 	const own = "echo mine >> top; git commit -qam Mine; "
+	hook := func(script string) string {
+		return "echo '" + script + "' > .git/hooks/pre-rebase; chmod +x .git/hooks/pre-rebase; git rebase"
+	}
 	for _, step := range []string{
 		"git switch feature", "git merge", own + "git rebase -x 'git add top; test -e new/deep/f'", own + "git merge --squash",
+		own + hook("git reset -q"), own + hook("git checkout -- top"), own + hook("echo 1 > x; git add x; rm x; git add -A"),
+		"git switch feature; git reset --soft main; git stash; git checkout -b new; git stash pop; git reset --hard",
 		"git config alias.m merge; git m", "mkdir -p new/deep; echo precious > new/deep/f; git merge",
 	} {
 		script := "if { " + step + "; } >/dev/null 2>&1; then echo done; fi; git status -s; /usr/bin/find . -name .git -prune -o -type f -exec cksum {} + | sort"

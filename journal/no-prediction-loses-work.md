@@ -6,7 +6,7 @@
 
 | part | how |
 | --- | --- |
-| the index and the files cannot part | A command that may fill the index from a commit has no sparse checkout, unless its pathspecs bound it |
+| the index and the files cannot part | A command that may fill the index from a commit has no sparse checkout, unless its pathspecs bound it, or its exact words can name no commit but `HEAD`. Its hooks' commands leave a whole index too. Afterwards the sparse form is stored |
 | what git overwrites is an ordinary read | Git's own calls never advance the snapshot. If that has passed a change to the file already, a plain run conflicts. An open branch refuses the write, and the command fails with the reason |
 | a move takes nothing out untold | The agent's commits merge by lines. If they cannot, the next command that would bring the change back fails once |
 | a nested tree holds work unless shown not to | Unknown actions in a reflog count as commits, and only git's own flag excuses a missing file |

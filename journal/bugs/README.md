@@ -1099,3 +1099,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [`submit --mend` exited 7 after dropping a write](exit-7-drops-a-write.md) | checks | fixed |
 | [A restored snapshot lost what git held](restored-snapshot-drops-a-work-trees-edit.md) | backups | fixed |
 | [A restored snapshot hid a changed source from `make`](restored-snapshot-hides-a-changed-source.md) | backups | fixed |
+| [A hook made a rebase write half of the files](hook-makes-a-rebase-write-half.md) | git | fixed |

@@ -28,6 +28,8 @@ const (
 	settingsVariable   = "GIT_CONFIG_PARAMETERS"
 	// ownIndexVariable tells the index that this program gave git from one that git or a user chose.
 	ownIndexVariable = "BRANCHYARD_GIT_INDEX"
+	// wholeVariable is set for the children of a git that has no sparse checkout.
+	wholeVariable = "BRANCHYARD_GIT_WHOLE"
 )
 
 // These settings go with the worker's indexes, and outrank all others.

@@ -66,6 +66,12 @@ func (c *command) possiblePaths() []string {
 	return operands(args)
 }
 
+// staysAtHead matches the whole of some common commands, with a NUL between their words, that have no way to name
+// a commit but HEAD. It is no guess: one that is missing costs only time.
+var staysAtHead = lazy.Regexp(strings.ReplaceAll(`^(?:(?:checkout(?: -q)? -q?b|switch(?: -q)? -q?c) [^\x00]+`+
+	`|reset(?: (?:-q|--quiet|--hard|--mixed|--soft|--no-recurse-submodules|HEAD))*`+
+	`|stash(?: push)?(?: (?:-q|-u|-qu|--quiet|--include-untracked|-m [^\x00]+))*|stash (?:list|show|drop|clear)(?: (?s:.*))?)$`, " ", `\x00`))
+
 // request describes the command to the worker, apart from its revisions.
 func (c *command) request() *gitcall.Request {
 	request := &gitcall.Request{
@@ -80,7 +86,7 @@ func (c *command) request() *gitcall.Request {
 	if c.name == "checkout-index" && (!c.nested || !strings.Contains(os.Getenv(indexVariable), ".stash.")) {
 		request.ListsNames, request.ShowsContent = true, true
 	}
-	request.Reverts = c.name == "revert"
+	request.Reverts, request.OnlyHead = c.name == "revert", staysAtHead().MatchString(strings.Join(append([]string{c.name}, c.args...), "\x00"))
 	request.Visits = slices.Contains([]string{"checkout", "switch"}, c.name) && !request.OnlyPaths
 	for _, word := range c.possiblePaths() {
 		request.Paths = append(request.Paths, c.pathsOf(word)...)
