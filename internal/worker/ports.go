@@ -2,15 +2,12 @@ package worker
 
 import (
 	"context"
-	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
-	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // sequencer implements lifecycle.Sequencer. It parses each configuration once.
@@ -61,17 +58,6 @@ func (s *sequencer) lease(patience time.Duration) (uint64, context.Context, erro
 		s.granted.Store(&grant{incarnation, ctx})
 	}
 	return incarnation, ctx, err
-}
-
-// stores implements lifecycle.Stores.
-type stores struct{ *storeclient.Client }
-
-func (s stores) At(tenant string, version uint64) branch.Snapshot {
-	return s.Client.At(tenant, version)
-}
-
-func (s stores) Commits(ctx context.Context, tenant string, first, last uint64) iter.Seq2[*pb.End, error] {
-	return s.Client.At(tenant, last).History(ctx, first, false)
 }
 
 // clock implements lifecycle.Clock.

@@ -23,6 +23,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/searchclient"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/worker/checksetup"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/worker/images"
@@ -108,7 +109,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.searches = searchclient.New(files)
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
-		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
+		Sequencer: w.sequencer, Stores: builtin.Stores{Client: files}, Searches: w.searches, Clock: clock{},
 	}
 	w.host.Setups = &checksetup.Keeper{Caches: w.runner.Caches()}
 	w.runner.Caches().KeepWith(w.host.Setups.FitIn)
