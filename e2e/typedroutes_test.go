@@ -22,6 +22,9 @@ func TestTypedEditsMergeAlikeOnEveryRoute(t *testing.T) {
 		{"table", setsLines, "sed -i 4d table", ""},
 		{"app.env", setsKeys, "echo zone=a >> app.env", "# note\nport=443\ntls=on\nzone=a\n"},
 		{"app.env", setsKeys, "sed -i s/=on/=off/ app.env", ""},
+		{"app.env", setsKeys + "; sed -i s/note/edited/ app.env", "sed -i s/=on/=off/ app.env", ""},
+		{"app.env", setsKeys + "; sed -i s/note/edited/ app.env", "echo zone=a >> app.env", "# edited\nport=443\ntls=on\nzone=a\n"},
+		{"table", "sed -i s/0/zero/ table; " + setsLines, calls(`b.set_line("table", 5, "theirs")`), ""},
 	} {
 		for _, route := range []string{"commit", "check", "refresh", "apply", "snapshot", "apply after a refresh"} {
 			c.put("table", table, "app.env", settings)

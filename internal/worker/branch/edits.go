@@ -3,6 +3,8 @@ package branch
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/base/rope"
@@ -92,6 +94,7 @@ func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 	} else if start == 0 && base.size()+f.size() > 0 {
 		draft.Rewrite(own)
 	}
+	draft.Redo(merge.Typed{Names: e.namesSet()})
 	b.empty(f)
 	f.draft, f.draftFor, f.draftBytes = draft, f.entry, size
 	b.space.shareBase(draft)
@@ -153,8 +156,25 @@ func (b *Branch) edited(f *file) {
 // setByEntry notes that a typed call has set some entries. They are recorded, since a later write may drop the draft.
 func (b *Branch) setByEntry(e *entry, names []string) {
 	b.dependOn(e, names)
+	if e.noteSet(names...); names == nil {
+		e.noteSet("")
+	}
 	e.file.byEntry = true
 	b.edited(e.file)
+}
+
+func (e *entry) noteSet(names ...string) {
+	for _, name := range names {
+		if e.setNames == nil {
+			e.setNames = map[string]bool{}
+		}
+		e.setNames[name] = true
+	}
+}
+
+// namesSet leaves out the name that stands for all.
+func (e *entry) namesSet() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.setNames)), func(name string) bool { return name == "" })
 }
 
 // findToEdit returns the regular file at a path, creating it if need be.

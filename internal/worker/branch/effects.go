@@ -181,7 +181,7 @@ func (s *sealer) settleRewrite(e *entry) error {
 	case change != nil:
 		s.spare(e)
 		s.effects.Merged = append(s.effects.Merged, e.path)
-		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change})
+		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change, RestsOnAll: e.setNames[""]})
 		return s.account(e.path, change.SizeVT())
 	case e.file.mode == e.base.Mode && e.file.byEntry:
 		if same, err := s.sameContent(e.file, s.originOf(e)); same || err != nil {
@@ -240,6 +240,7 @@ func (s *sealer) put(e *entry, creates bool) error {
 	f := e.file
 	m := &pb.Mutation{Key: e.path, Creates: creates, Mode: f.mode, Body: &pb.Body{Size: uint64(f.size())}}
 	m.Retypes = !creates && (f.mode^e.base.Mode)&agent.ModeType != 0
+	m.RestsOnAll = !creates && len(e.setNames) > 0
 	content := Content{Mutation: m, Replaced: e.base}
 	if int64(len(f.own.memory)) == f.size() {
 		content.Data = f.own.memory

@@ -184,6 +184,7 @@ func (b *Branch) saveEntry(e *entry, readsOnly bool) (*pb.SavedEntry, error) {
 		return saved, nil
 	}
 	saved.Changed, saved.Dir, saved.DirNs, saved.MergedAt = e.changed, e.dir, e.mtimeNs, e.mergedAt
+	saved.SetNames = slices.Sorted(maps.Keys(e.setNames))
 	saved.DirCause, saved.DirDateNs = uint32(e.cause), e.dateNs
 	saved.Replaced, saved.Tracked, saved.TrackedUntilTold = e.replaced, e.tracked, e.untilTold
 	saved.Follows, saved.Vacated, saved.Indexed, saved.Taken = e.follows, e.vacated, e.indexed, e.taken

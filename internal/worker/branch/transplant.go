@@ -51,6 +51,14 @@ func (b *Branch) Undo(path string, committed, former Blob) error {
 	return b.change("change", []string{path}, func() error { return b.transplant(path, &committed.file, &former.file, true, merge.Typed{}) })
 }
 
+// TransplantPut is Transplant for a whole file, or a deletion, that was kept at a fork.
+func (b *Branch) TransplantPut(before Blob, kept *pb.Mutation, fork uint64) error {
+	after := Bytes(kept.Mode, kept.Body.GetInline()).KeptAs(kept, fork)
+	return b.change("change", []string{kept.Key}, func() error {
+		return b.transplant(kept.Key, &before.file, &after.file, false, merge.Typed{OnAll: kept.RestsOnAll})
+	})
+}
+
 // TransplantEdit is Transplant for an edit that was kept at a fork.
 func (b *Branch) TransplantEdit(before Blob, kept *pb.Mutation, fork uint64) error {
 	path, change := kept.Key, kept.Edit
@@ -70,6 +78,7 @@ func (b *Branch) TransplantEdit(before Blob, kept *pb.Mutation, fork uint64) err
 		if err != nil {
 			return err
 		}
+		typed.OnAll = kept.RestsOnAll
 		after := Bytes(before.mode, edited.Bytes()).KeptAs(kept, fork)
 		return b.transplant(path, &before.file, &after.file, false, typed)
 	})
@@ -134,7 +143,7 @@ func (b *Branch) transplant(path string, before, after *file, undoes bool, typed
 			return b.place(path, after)
 		}
 	}
-	if now.mode != after.mode || now.mode&agent.ModeType != agent.ModeFile {
+	if typed.OnAll || now.mode != after.mode || now.mode&agent.ModeType != agent.ModeFile {
 		return ErrDiverged
 	}
 	match, err := b.match(path)

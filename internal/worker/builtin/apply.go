@@ -280,7 +280,7 @@ func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, forkedAt uint
 		if before := branch.Stored(fork, m.Key, found[i]); m.Op == pb.Mutation_EDIT_FILE {
 			err = j.Branch.TransplantEdit(before, m, forkedAt)
 		} else {
-			err = j.Branch.Transplant(m.Key, before, branch.Bytes(m.Mode, m.Body.GetInline()).KeptAs(m, forkedAt))
+			err = j.Branch.TransplantPut(before, m, forkedAt)
 		}
 		if err := diverged.note(m.Key, err); err != nil {
 			return err

@@ -18,6 +18,8 @@ type Typed struct {
 	Names []string
 	// Lines has the text of each line that was set, if nothing else was done.
 	Lines map[int64][]byte
+	// OnAll says that they rest on the whole file, so that the change merges with nothing.
+	OnAll bool
 }
 
 // Typed returns the draft's.

@@ -215,6 +215,8 @@ type Mutation struct {
 	Amount int64 `protobuf:"zigzag64,9,opt,name=amount,proto3" json:"amount,omitempty"`
 	// PUT_FILE: a file takes the place of a link, or a link that of a file. A listing shows which is which.
 	Retypes bool `protobuf:"varint,10,opt,name=retypes,proto3" json:"retypes,omitempty"`
+	// PUT_FILE and EDIT_FILE of kept work: a typed call rests on more than the edit names, so it applies only to the same file.
+	RestsOnAll bool `protobuf:"varint,11,opt,name=rests_on_all,json=restsOnAll,proto3" json:"rests_on_all,omitempty"`
 	// PUT_FILE and EDIT_FILE. It is left out while a store of release 0.5, which would not keep it, may apply the commit.
 	Age           *Age `protobuf:"bytes,30,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -317,6 +319,13 @@ func (x *Mutation) GetAmount() int64 {
 func (x *Mutation) GetRetypes() bool {
 	if x != nil {
 		return x.Retypes
+	}
+	return false
+}
+
+func (x *Mutation) GetRestsOnAll() bool {
+	if x != nil {
+		return x.RestsOnAll
 	}
 	return false
 }
@@ -815,7 +824,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\aordinal\x18\x04 \x01(\rR\aordinal\x12\x16\n" +
 	"\x06inline\x18\x05 \x01(\fR\x06inline\x12\x14\n" +
 	"\x05delta\x18\x06 \x01(\fR\x05delta\x12\x1a\n" +
-	"\bsnapshot\x18\x14 \x01(\tR\bsnapshot\"\x84\x04\n" +
+	"\bsnapshot\x18\x14 \x01(\tR\bsnapshot\"\xa6\x04\n" +
 	"\bMutation\x12/\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1f.branchyard.cluster.Mutation.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -827,7 +836,9 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x05value\x18\b \x01(\fR\x05value\x12\x16\n" +
 	"\x06amount\x18\t \x01(\x12R\x06amount\x12\x18\n" +
 	"\aretypes\x18\n" +
-	" \x01(\bR\aretypes\x12)\n" +
+	" \x01(\bR\aretypes\x12 \n" +
+	"\frests_on_all\x18\v \x01(\bR\n" +
+	"restsOnAll\x12)\n" +
 	"\x03age\x18\x1e \x01(\v2\x17.branchyard.cluster.AgeR\x03age\"\x9c\x01\n" +
 	"\x02Op\x12\f\n" +
 	"\bPUT_FILE\x10\x00\x12\r\n" +

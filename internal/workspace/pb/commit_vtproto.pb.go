@@ -71,6 +71,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Edit = m.Edit.CloneVT()
 	r.Amount = m.Amount
 	r.Retypes = m.Retypes
+	r.RestsOnAll = m.RestsOnAll
 	r.Age = m.Age.CloneVT()
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -316,6 +317,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.Retypes != that.Retypes {
+		return false
+	}
+	if this.RestsOnAll != that.RestsOnAll {
 		return false
 	}
 	if !this.Age.EqualVT(that.Age) {
@@ -695,6 +699,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.RestsOnAll {
+		i--
+		if m.RestsOnAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Retypes {
 		i--
@@ -1303,6 +1317,9 @@ func (m *Mutation) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Amount))
 	}
 	if m.Retypes {
+		n += 2
+	}
+	if m.RestsOnAll {
 		n += 2
 	}
 	if m.Age != nil {
@@ -2015,6 +2032,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retypes = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestsOnAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestsOnAll = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Age", wireType)
@@ -3712,6 +3749,26 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retypes = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestsOnAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestsOnAll = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Age", wireType)

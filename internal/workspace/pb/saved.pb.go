@@ -851,7 +851,9 @@ type SavedEntry struct {
 	// What gave it that time: see folderCause in package branch.
 	DirCause uint32 `protobuf:"varint,81,opt,name=dir_cause,json=dirCause,proto3" json:"dir_cause,omitempty"`
 	// A date that a program has given the directory since.
-	DirDateNs     int64 `protobuf:"varint,82,opt,name=dir_date_ns,json=dirDateNs,proto3" json:"dir_date_ns,omitempty"`
+	DirDateNs int64 `protobuf:"varint,82,opt,name=dir_date_ns,json=dirDateNs,proto3" json:"dir_date_ns,omitempty"`
+	// The entries that typed calls have set in its file. An empty name stands for all of it.
+	SetNames      []string `protobuf:"bytes,120,rep,name=set_names,json=setNames,proto3" json:"set_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1089,13 @@ func (x *SavedEntry) GetDirDateNs() int64 {
 		return x.DirDateNs
 	}
 	return 0
+}
+
+func (x *SavedEntry) GetSetNames() []string {
+	if x != nil {
+		return x.SetNames
+	}
+	return nil
 }
 
 type SavedFile struct {
@@ -2180,7 +2189,7 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x19\n" +
 	"\bfirst_ns\x18\x03 \x01(\x03R\afirstNs\x12\x17\n" +
 	"\alast_ns\x18\x04 \x01(\x03R\x06lastNs\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xec\x06\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\x89\a\n" +
 	"\n" +
 	"SavedEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
@@ -2215,7 +2224,8 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\x12tracked_until_told\x18F \x01(\bR\x10trackedUntilTold\x12\x15\n" +
 	"\x06dir_ns\x18P \x01(\x03R\x05dirNs\x12\x1b\n" +
 	"\tdir_cause\x18Q \x01(\rR\bdirCause\x12\x1e\n" +
-	"\vdir_date_ns\x18R \x01(\x03R\tdirDateNs\"\xd3\x02\n" +
+	"\vdir_date_ns\x18R \x01(\x03R\tdirDateNs\x12\x1b\n" +
+	"\tset_names\x18x \x03(\tR\bsetNames\"\xd3\x02\n" +
 	"\tSavedFile\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x10\n" +
