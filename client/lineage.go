@@ -34,6 +34,7 @@ func (c *Client) lineage(ctx context.Context, seen uint64) (*exported.History, e
 		} else if other, twice := history.Origins[cluster]; !twice || version < other {
 			history.Origins[cluster] = version
 		}
+		history.Restores++
 	}
 	return history, nil
 }

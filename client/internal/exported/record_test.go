@@ -83,9 +83,14 @@ func TestARecordOutlastsOnlyARestoreThatHasItsVersion(t *testing.T) {
 	f := newFolder(t)
 	export(t, f, Export{Version: 5, Whole: true, Written: map[string]File{"a": one}})
 	for last, want := range map[uint64]File{4: Unknown, 5: one} {
-		f.History = &History{ID: "second", Cluster: "keys", Has: hasAny, Origins: map[string]uint64{"keys": last}}
+		f.History = &History{ID: "second", Cluster: "keys", Has: hasAny, Origins: map[string]uint64{"keys": last}, Restores: 1}
 		hasBase(t, f, "a", want)
 	}
+	f.Path = t.TempDir()
+	f.History.Origins["keys"] = 5
+	export(t, f, Export{Version: 2, Whole: true, Written: map[string]File{"a": two}})
+	f.History.ID = "another restore of that backup"
+	hasBase(t, f, "a", Unknown)
 }
 
 func TestANoteOfTheFirstFormatCountsWhileItsMarkStands(t *testing.T) {

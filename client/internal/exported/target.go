@@ -17,13 +17,16 @@ type History struct {
 	Has func(version uint64) bool
 	// Origins has the clusters that it was restored from, and the last version of each that it got.
 	Origins map[string]uint64
+	// Restores is how many lie behind it. Each of its origins has fewer, which tells them from its siblings with the same keys.
+	Restores int
 }
 
 // A target is a workspace directory, and the files that a folder last had in common with it.
 type target struct {
 	// History is empty in a note of the first format.
-	History string `json:"history"`
-	Cluster string `json:"cluster"`
+	History  string `json:"history"`
+	Cluster  string `json:"cluster"`
+	Restores int    `json:"restores"`
 	// Version is the newest that any of the files stands for.
 	Version uint64 `json:"version"`
 	Dir     string `json:"dir"` // quoted
@@ -34,7 +37,7 @@ type target struct {
 
 // find returns the target of a directory, or else a copy of what was known before a restore, or else one that knows nothing.
 func (h *History) find(targets []*target, dir string) *target {
-	found := &target{History: h.ID, Cluster: h.Cluster, Dir: api.QuotePath(dir), Files: map[string]File{}}
+	found := &target{History: h.ID, Cluster: h.Cluster, Restores: h.Restores, Dir: api.QuotePath(dir), Files: map[string]File{}}
 	for _, t := range slices.Backward(targets) {
 		if t.Dir != found.Dir {
 			continue
@@ -44,7 +47,7 @@ func (h *History) find(targets []*target, dir string) *target {
 		switch {
 		case t.History == h.ID && h.Has(t.Version):
 			return t
-		case isOrigin && t.Version <= last:
+		case isOrigin && t.Version <= last && t.Restores < h.Restores:
 			found.Whole, found.Files = t.Whole, maps.Clone(t.Files)
 			return found
 		case t.History == "" && t.Cluster == h.Cluster && h.Has(t.Version) && !isOrigin:

@@ -25,6 +25,12 @@ var (
 // isMarked reports whether the heading's form says that it is one, and of what level.
 func (s *section) isMarked() bool { return s.markup < labelLevel }
 
+// mayNameTheProject is for the first heading, which may have a word such as "Next" and be no release.
+func (s *section) mayNameTheProject() bool {
+	return s.markup == 1 && (s.level == 1 || !strings.ContainsAny(s.title, digits) && len(strings.Fields(strings.Trim(s.title, "# "))) > 1 &&
+		!unreleasedTitle().MatchString(s.title) && !strings.Contains(strings.ToLower(s.title), "unreleased"))
+}
+
 // form returns the words before a release's number, which all of a file's releases tend to share.
 func (s *section) form() (form string, numbered bool) {
 	at := versionNumber().FindStringIndex(s.title)
@@ -114,7 +120,7 @@ func (l *lineage) enter(s *section, isFirst bool) {
 	}
 	// Outside any release, a line of text may be the heading of one.
 	if outranks || s.level == releaseLevel || s.level == textLevel && !last.sure && !linkTarget().MatchString(s.title) {
-		isTitle := isFirst && s.level == 1 // such as the project's name
+		isTitle := isFirst && s.mayNameTheProject()
 		*l = append(*l, ancestor{
 			section: s, digest: xxhash.Sum64String(fmt.Sprint(last.digest, s.title)),
 			inRelease: last.inRelease || !isTitle, sure: last.sure || outranks && !isTitle,
