@@ -30,3 +30,13 @@ A copy of an export that has its original in its own history is taken as meant, 
 | The operator reads their private notes | Not built. It takes a call for each tenant, and helps no other importer |
 | The gateway refuses a commit that a private note lists | Not built. It would block a mirror whenever a tenant had imported a pull request first |
 | **A shared part for each prefix that the import changed** | A forged one can only keep a change out of a path that its writer may undo anyway |
+
+## What generated histories found
+
+`TestImportsLandEachCommitOnce` has people with their own clones, a mirror that never fetches from them, squashed exports, reviews, merges and rebases that keep one side, shallow clones, a tenant with a prefix, a check that writes, `retain` and restores. Real git picks each person's and agent's own commits once, and the workspace must have the same files. Its changes only add and remove files.
+
+The written cases all passed, and 3 of its first 12 seeds failed. One was [a fault](bugs/updated-review-lands-an-applied-run-again.md). In two, a reviewer had removed all of a run's files, and the generator wrongly expected its counter. After that, seeds 1 to 36 and 100 to 147 passed. Before these fixes, two of the first three fail.
+
+## Cost
+
+An import of one changed file on top of an export of this repository took a median of 464 ms, where release 0.6 took 392 ms. That is ten runs of each, against one cluster on a busy machine.
