@@ -28,6 +28,7 @@ func TestACopyFromBeforeARefreshUndoesNoRival(t *testing.T) {
 		{before: save, after: "sed -i s/rival/both/ f; " + save + edit + own + "reset --hard", lands: true},
 		{before: "sed -i s/20/mine/ f; tar -cf /tmp/tar f", after: "tar -xf /tmp/tar"},
 		{before: edit + "tar -cf /tmp/tar f; echo more >> f", after: "tar -xf /tmp/tar"},
+		{before: "sed -i s/20/mine/ f; tar -cf /tmp/tar f; echo more >> f", after: "tar -xf /tmp/tar"},
 		{before: edit + save, after: "GIT_DIR=/tmp/own git show HEAD:f > f"},
 		{before: "cat f", after: "sed s/rival/both/ f > /tmp/f; tar -C /tmp -c f | tar -x", lands: true},
 		{before: save, after: own + "stash; " + own + "stash pop", lands: true},
@@ -62,7 +63,7 @@ func TestAHeadThatLacksTheTrunksCommitsUndoesThemOnlyIfAsked(t *testing.T) {
 		api.ReasonGitUndo: {
 			"git switch feature", "/usr/bin/git reset --hard up/feature", "git checkout HEAD~1; echo mine >> f; git commit -am Mine",
 			"git checkout HEAD~1; git switch -c fix", "git switch --orphan new", "git switch feature; git reset --soft HEAD~1; git commit -m Again",
-			"git checkout 0000001; git switch feature",
+			"git checkout 0000001; git switch feature", "git -c sequence.editor='sed -i 1ibreak' rebase -i HEAD~1",
 		},
 		"": {
 			"git switch feature; git merge --no-edit origin/main", "git switch feature; git checkout main -- f", "git checkout 0000001",

@@ -7,7 +7,7 @@
 | the bytes come from | they undo a change if |
 | --- | --- |
 | the workspace's repository | it had them before a move, in a commit or now as a bare blob, and no word asks for the past |
-| `tar` or `unzip`, after the branch has passed a change to what it had read | they bring together two lines that a rival has parted since the work began, or are the write that the refresh dropped. What the agent has itself changed is left out |
+| `tar` or `unzip`, after the branch has passed a change to what it had read | they bring together two lines that a rival has parted since the work began, or are the write that the refresh dropped, or lack a rival's line and have none that is new. What the agent has itself changed is left out |
 | git on another repository, after the same | the same, or they lack a line that a rival added |
 | a patch, after git has printed the way back to a commit that was left behind | the whole file is as the trunk once had it |
 | a `HEAD` that lacks the trunk's commits | the run ends there, unless each step of the reflog since it left the present named a version, or rewrote the branch by counting back |

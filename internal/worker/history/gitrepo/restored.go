@@ -50,7 +50,7 @@ const (
 	fromAgent origin = iota
 	// fromPatch may change any line on purpose, so only an older state of the whole file counts.
 	fromPatch
-	// fromArchive may be newer work that changes another run's line, so it must bring back older text.
+	// fromArchive may be newer work that changes another run's line, so it must bring back older text, or have no new.
 	fromArchive
 	// fromCheckpoint has only what the files once were, so it is enough that it lacks such a line.
 	fromCheckpoint

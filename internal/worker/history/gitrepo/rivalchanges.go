@@ -95,6 +95,8 @@ type rivalChanges struct {
 	lines map[uint64]bool
 	// seams has how many are left of each that they parted.
 	seams map[seam]int
+	// known has every line that the file is known to have had.
+	known map[uint64]bool
 }
 
 // rivalChangesTo returns nil if a file is the same at two versions. Where `retain` has left no older state, all of it counts as new.
@@ -115,11 +117,12 @@ func (r *Repository) rivalChangesTo(path string, since, until uint64) (*rivalCha
 		return nil, nil
 	}
 	landed, err := r.storedOutline(path, newest)
-	changes := &rivalChanges{map[gitformat.Node]bool{}, map[uint64]bool{}, map[seam]int{}}
-	if dropped, found := r.Branch.DroppedFile(path); found { // the run's own state from before them
-		if own := (gitformat.Node{Mode: gitformat.ModeOf(dropped.Mode), ID: gitformat.Hash(gitformat.KindBlob, dropped.Body.GetInline())}); own != landed.Node {
-			changes.older[own] = true
-		}
+	changes := &rivalChanges{map[gitformat.Node]bool{}, map[uint64]bool{}, map[seam]int{}, map[uint64]bool{}}
+	if write, found := r.Branch.DroppedFile(path); found && err == nil { // the run's own state from before them
+		var own outline
+		own, err = r.outlineOf(write.Mode, io.NewSectionReader(bytes.NewReader(write.Body.Inline), 0, int64(len(write.Body.Inline))))
+		changes.older[own.Node] = own.Node != landed.Node
+		maps.Copy(changes.known, own.lines)
 	}
 	for i := 0; err == nil && i < len(earlier); i++ {
 		var before outline
@@ -127,7 +130,7 @@ func (r *Repository) rivalChangesTo(path string, since, until uint64) (*rivalCha
 		changes.add(before, landed)
 	}
 	const lineBytes = 32
-	return changes, errors.Join(err, r.take(lineBytes*(len(changes.lines)+len(changes.seams))))
+	return changes, errors.Join(err, r.take(lineBytes*(len(changes.lines)+len(changes.seams)+len(changes.known))))
 }
 
 func (c *rivalChanges) add(before, after outline) {
@@ -141,7 +144,7 @@ func (c *rivalChanges) add(before, after outline) {
 	}
 	for _, side := range []outline{before, after} {
 		for line := range side.lines {
-			if before.lines[line] != after.lines[line] {
+			if c.known[line] = true; before.lines[line] != after.lines[line] {
 				c.lines[line] = after.lines[line]
 			}
 		}
@@ -152,6 +155,7 @@ func (c *rivalChanges) add(before, after outline) {
 func (c *rivalChanges) waive(own outline) {
 	if !own.isBlank {
 		delete(c.older, own.Node)
+		maps.Copy(c.known, own.lines)
 		maps.DeleteFunc(c.lines, func(line uint64, wanted bool) bool { return own.lines[line] != wanted })
 		for at, count := range c.seams {
 			c.seams[at] = max(count, own.seams[at])
@@ -165,8 +169,12 @@ func (c *rivalChanges) areUndoneBy(file outline, from origin) bool {
 	for at, count := range c.seams {
 		undone = undone || from >= fromArchive && file.seams[at] > count
 	}
+	isNewWork := from == fromPatch
+	for line := range file.lines {
+		isNewWork = isNewWork || from == fromArchive && !c.known[line]
+	}
 	for line, wanted := range c.lines {
-		undone = undone || from == fromCheckpoint && file.lines[line] != wanted
+		undone = undone || !isNewWork && file.lines[line] != wanted
 	}
 	return undone
 }

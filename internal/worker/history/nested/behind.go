@@ -96,7 +96,8 @@ func (r *repository) askedFor() bool {
 		keepsBase := slices.ContainsFunc(r.basesOf(to), func(id gitformat.ID) bool { return slices.Contains(before, id) })
 		asked = r.trunk.NamesAVersion(word) || branches[word] || asked && (keepsBase || r.isTrunks(to) && countsBack(word, to))
 	}
-	return asked && len(log) > 0
+	isRebasing := r.file(r.GitDir+"/rebase-merge/head-name") != nil || r.file(r.GitDir+"/rebase-apply/head-name") != nil
+	return asked && len(log) > 0 && !isRebasing // which has yet to pick the rest
 }
 
 // countsBack reports whether a word gives a commit by its id, or by counting from one of the run's branches or the trunk.
