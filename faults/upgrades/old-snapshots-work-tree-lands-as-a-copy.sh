@@ -19,7 +19,7 @@ unlinked) make+='; git merge -q fix; rm trees/fix/.git; branchyard refresh; git 
 clone) make='git clone -q . trees/fix; echo mended >a' ;;
 edited) make='git clone -q . trees/fix; echo mended >trees/fix/a' ;;
 deleted) make='git clone -q . trees/fix; rm trees/fix/b; touch trees/fix/note; rm trees/fix/note' ;;
-project) make='git init -q new; echo mended | tee a new/c; git -C new add c; git -C new commit -m First; git -C new status' want+=' new/c' ;;
+project) make='git init -q new; echo mended | tee a new/c; git -C new add c; git -C new commit -m First; git -C new branch t; git -C new branch -D t; git -C new gc; git -C new status' want+=' new/c' ;;
 esac
 snapshot=$(by run --dry-run -- sh -ec "{ $make; } >&2; branchyard snapshot" 2>made.log) || { cat made.log; exit 2; }
 must by down

@@ -1100,3 +1100,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restored snapshot lost what git held](restored-snapshot-drops-a-work-trees-edit.md) | backups | fixed |
 | [A restored snapshot hid a changed source from `make`](restored-snapshot-hides-a-changed-source.md) | backups | fixed |
 | [A hook made a rebase write half of the files](hook-makes-a-rebase-write-half.md) | git | fixed |
+| [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |

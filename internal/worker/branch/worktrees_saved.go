@@ -37,12 +37,20 @@ func RelinkWorkTrees(saved *pb.SavedBranch) {
 }
 
 // markLostClones gives each clone in a new folder a .git file that leads nowhere. Of its repository, release 0.5 saved only
-// the names that git had used. A clone writes packed references, and a fetch FETCH_HEAD. A new project does neither by itself.
+// the names that git had used. A clone writes packed references and a remote's, and a fetch FETCH_HEAD. A new project may
+// pack its own, as when it deletes a branch. Release 0.6 did not say that it saved clones whole, so its new projects come here too.
 func markLostClones(saved *pb.SavedBranch, byPath map[string]*pb.SavedEntry) {
+	hasRemote := map[string]bool{}
+	for _, used := range saved.Entries {
+		if dir, _, found := strings.Cut(used.Path, "/"+GitDir+"/refs/remotes/"); found {
+			hasRemote[dir] = true
+		}
+	}
 	for _, used := range saved.Entries {
 		dir, name, _ := strings.Cut(used.Path, "/"+GitDir+"/")
+		isCopy := name == "packed-refs.new" && hasRemote[dir] || name == "FETCH_HEAD"
 		link, top := byPath[dir+"/"+GitDir], byPath[dir]
-		if name != "packed-refs.new" && name != "FETCH_HEAD" || !top.GetDir() || top.Base.GetKind() == pb.Entry_DIRECTORY {
+		if !isCopy || !top.GetDir() || top.Base.GetKind() == pb.Entry_DIRECTORY {
 			continue
 		}
 		if link != nil && !link.Changed { // one that the agent removed, or had kept, is changed
