@@ -69,6 +69,8 @@ func TestAHeadThatLacksTheTrunksCommitsUndoesThemOnlyIfAsked(t *testing.T) {
 			"git switch feature; git merge --no-edit origin/main", "git switch feature; git checkout main -- f", "git checkout 0000001",
 			"git switch -c old 0000001", "git reset --hard HEAD~1", "sed -i s/rival/mine/ f; git commit -a --amend -m Mine",
 			"git checkout --orphan new; sed -i s/rival/mine/ f; git commit -am Mine", "git reset --hard $(git rev-parse --short=5 HEAD~1)",
+			"git reset --hard origin/HEAD~1", "git switch feature; git merge --squash main; sed -i s/rival/mine/ f",
+			"git reset $(git commit-tree -p HEAD~1 -m Squashed HEAD^{tree}); sed -i s/rival/mine/ f; git commit -am Mine",
 			"git switch feature; git merge --no-commit main; sed -i s/rival/mine/ f",
 		},
 	} {

@@ -21,6 +21,6 @@ The three rows in the middle ask the stores, so they need no repository. The ver
 
 **A visit is not a request.** `git checkout HEAD~1` used to land the old files if the agent forgot to return. Now only a version's number or an imported tag does. A dry run may end anywhere, and its kept changes carry the verdict to `apply`.
 
-**What went wrong on the way.** A tester, a model that wrote none of it, broke the first version within minutes. Sets of lines missed a repeated or a moved line, and took newer work in an archive for an undo. Any line of any reflog could excuse an old `HEAD`, even a reset of that branch's own commits. A commit on a detached `HEAD` was not kept.
+**What went wrong on the way.** A tester, a model that wrote none of it, broke the first version within minutes. Sets of lines missed a repeated or a moved line, and took newer work in an archive for an undo. Any line of any reflog could excuse an old `HEAD`, even a reset of that branch's own commits. A squash of the trunk, with a later edit of its lines, passed for an undo. A commit on a detached `HEAD` was not kept.
 
 **Cost.** Nothing until such a refresh. Then each write reads its process's name, and each file that git or an unpacker writes costs one or two lookups. That was not timed.

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
 	"github.com/branchyard/branchyard/internal/worker/history/gitformat"
 	"github.com/branchyard/branchyard/internal/worker/history/gitrepo"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -78,7 +77,7 @@ func (j *judge) judgeIndex() error {
 		return nil
 	}
 	defer j.nameEdits(len(j.edits), "index")
-	for _, entry := range j.staged(gitcall.Index) {
+	for _, entry := range j.staged() {
 		landing, _, err := j.landing(entry.Path)
 		if err == nil && landing.Node == j.fileIn(j.headID, entry.Path).Node {
 			err = j.judgeFile(entry.Path, side{Node: entry.Node, in: j.repository}, []gitformat.ID{j.headID})

@@ -42,16 +42,34 @@ func Behind(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) (u
 			return nil, cmp.Or(err, r.failure())
 		}
 	}
+	j.headID = j.head()
+	j.commits, _ = j.ownCommits(j.headID)
+	staged := map[string]gitformat.Node{}
+	for _, entry := range j.staged() {
+		staged[entry.Path] = entry.Node
+	}
 	for i := 0; err == nil && i < len(changed); i++ {
 		var landing side
 		landing, _, err = j.ownSide(changed[i])
-		landed := j.fileIn(tip, changed[i])
-		isKept := func(base gitformat.ID) bool { return j.has(landing, j.fileIn(base, changed[i]), landed) }
-		if !slices.ContainsFunc(bases, isKept) {
+		states := []side{landing}
+		if node, isStaged := staged[changed[i]]; isStaged {
+			states = append(states, side{Node: node, in: workspace})
+		}
+		if !j.hadTrunksChange(changed[i], states, bases) {
 			undone = append(undone, changed[i])
 		}
 	}
 	return undone, cmp.Or(err, r.failure())
+}
+
+// hadTrunksChange reports whether what has landed in a file since one of some bases is in any of some states, or in one
+// of the run's commits. To take it out after that, as after a squash, is the agent's own edit.
+func (j *judge) hadTrunksChange(name string, states []side, bases []gitformat.ID) bool {
+	landed := j.fileIn(j.trunk.Tip(), name)
+	has := func(state side) bool {
+		return slices.ContainsFunc(bases, func(base gitformat.ID) bool { return j.has(state, j.fileIn(base, name), landed) })
+	}
+	return slices.ContainsFunc(states, has) || slices.ContainsFunc(j.commits, func(id gitformat.ID) bool { return has(j.fileIn(id, name)) })
 }
 
 // basesOf returns the commits of the trunk or its imported history that one rests on.
@@ -100,10 +118,11 @@ func (r *repository) askedFor() bool {
 	return asked && len(log) > 0 && !isRebasing // which has yet to pick the rest
 }
 
-// countsBack reports whether a word gives a commit by its id, or by counting from one of the run's branches or the trunk.
+// countsBack reports whether a word gives a commit by its id or its message, or by counting from one of the run's branches or the trunk.
 func countsBack(word string, id gitformat.ID) bool {
 	start, _, counts := strings.Cut(strings.ReplaceAll(word, "^", "~"), "~")
-	return strings.HasPrefix(id.String(), word) || counts && (start == "origin/main" || !strings.Contains(start, "/"))
+	isOwn := !strings.Contains(strings.TrimPrefix(strings.TrimPrefix(start, "refs/heads/"), "origin/"), "/")
+	return strings.HasPrefix(id.String(), word) || strings.HasPrefix(word, ":/") || counts && isOwn
 }
 
 // keepsAnyFile reports whether any file of a commit is left, given the sorted ones that have changed.
