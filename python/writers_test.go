@@ -24,6 +24,7 @@ def refused():
 		"w = open('f', 'w'); w.write('mi'); writers.save_all(); w.write('ne')":                                             "open('f').read()",
 		"w = gzip.open('f', 'wt'); w.write('mine')":                                                                        "gzip.open('f', 'rt').read()",
 		"w = bz2.open(open('f', 'wb'), 'wt'); w.write('mine')":                                                             "bz2.open('f', 'rt').read()",
+		"w = open('f', 'w'); w.write('mine'); import gc; gc.freeze()":                                                      "open('f').read()",
 		"w = lzma.open('f', 'wb'); w.write(b'mine')":                                                                       "lzma.open('f', 'rt').read()",
 		"z = zipfile.ZipFile('f', 'w'); w = io.TextIOWrapper(z.open('a', 'w')); w.write('mine')":                           "zipfile.ZipFile('f').read('a').decode()",
 		"w = member(tarfile.open('f', 'w:gz'))":                                                                            inTar,

@@ -28,6 +28,16 @@ JOURNALS = {"wal": b"\x37\x7f\x06", "journal": b"\xd9\xd5\x05"}
 
 def save_all() -> None:
     """Raise OSError if something cannot be saved."""
+    if not gc.get_freeze_count():
+        return _save_tracked()
+    gc.unfreeze()  # the collector lists nothing that is frozen
+    try:
+        _save_tracked()
+    finally:
+        gc.freeze()
+
+
+def _save_tracked() -> None:
     closed, synced = tuple(filter(None, map(_loaded, CLOSED))), {_loaded(name): SYNCED[name] for name in SYNCED}
     kinds = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, *closed, *filter(None, synced))
     writers = [found for found in gc.get_objects() if issubclass(type(found), kinds)]

@@ -7,10 +7,13 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
+// sqliteLog is how a write-ahead log begins.
+const sqliteLog = "\x37\x7f\x06\x82"
+
 func TestAKeptJournalFitsOnlyItsOwnDatabase(t *testing.T) {
 	w := workspace(t)
 	ours := w.Branch(branch.Options{})
-	must(t, all(write("n-wal", "1"), write("text-wal", "2"), write("dir/.wal", "3"))(ours))
+	must(t, all(write("n-wal", sqliteLog), write("n-journal", "text"), write("text-wal", sqliteLog), write("dir/.wal", sqliteLog))(ours))
 	kept, _, err := ours.Keep(func(int64) error { return nil })
 	must(t, err)
 	land(t, w, write("n", "6\n"))

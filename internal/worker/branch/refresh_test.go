@@ -61,12 +61,16 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 			says: []string{"-5\n+6\n", "-5\n+7\n"}, leaves: map[string]string{"own": "1", "n": "6\n"},
 		},
 		{
-			name: "a journal that nobody holds", ours: all(look("Read", "n"), write("n-wal", "1"), write("n-notes", "2")), rival: write("n", "6\n"),
+			name: "a journal that nobody holds", ours: all(look("Read", "n"), write("n-wal", sqliteLog), write("n-notes", "2")), rival: write("n", "6\n"),
 			aborts: true, says: []string{"left changes in n-wal"}, leaves: map[string]string{"n": "6\n", "n-wal": "missing", "n-notes": "2"},
 		},
 		{
-			name: "a rival's journal", ours: all(do("Read", "n-wal", ""), write("n", "7\n")), rival: write("n-wal", "1"),
-			aborts: true, says: []string{"Your change to n was dropped"}, leaves: map[string]string{"n": "5\n", "n-wal": "1"},
+			name: "a rival's journal", ours: all(do("Read", "n-wal", ""), write("n", "7\n")), rival: write("n-wal", sqliteLog),
+			aborts: true, says: []string{"Your change to n was dropped"}, leaves: map[string]string{"n": "5\n", "n-wal": sqliteLog},
+		},
+		{
+			name: "a text that is named as a journal", ours: all(look("Read", "n"), write("n-journal", "1")), rival: write("n", "6\n"),
+			says: []string{"-5\n+6\n"}, leaves: map[string]string{"n-journal": "1"},
 		},
 		{
 			name: "an edit that merges", ours: sed("text", "a", "A"), rival: sed("text", "e", "E"),
