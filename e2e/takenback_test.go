@@ -27,6 +27,7 @@ func TestACheckLandsItsOwnEditsAndNoOtherCommitsFiles(t *testing.T) {
 	const format = "git diff origin/main > /tmp/diff; echo neat > tidy"
 	for i, gate := range []string{
 		"git checkout -q v1 && git checkout -q - && " + format, format + "; git stash -q && git stash pop", format + "; git reset --soft HEAD~1",
+		"cp tidy /tmp; git checkout origin/main -- tidy; cp /tmp/tidy .; sed -i 's/ *//' tidy; mkdir dist; git archive HEAD older | tar x -C dist",
 		"git checkout -q origin/main && git checkout -q - && " + format + "; git log -1 --format=%s > about",
 	} {
 		c.ok("tenant", "set", "default", "--required-check", gate)

@@ -961,7 +961,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A kept result dropped a file that had been moved](kept-setup-drops-a-moved-file.md) | checks | fixed |
 | [A kept set-up made an old output look current](kept-setup-renews-an-old-output.md) | checks | fixed |
 | [One run's `-vettool` changed what another's reported](agents-share-another-vets-facts.md) | workers | fixed |
-| [After a set-up, `/cache` is not quite the folder that the step left](setups-cache-is-no-plain-folder.md) | checks | fixed, but for renames after a Go step |
+| [After a set-up, `/cache` is not quite the folder that the step left](setups-cache-is-no-plain-folder.md) | checks | fixed, but for times, and renames after a Go step |
 | [An import's unused reservation ended as `worker_lost`](unused-reservation-says-worker-lost.md) | git | fixed |
 | [A receipt suggests an `apply` that is refused](receipt-suggests-a-refused-apply.md) | workers | open |
 | [`submit` can exit 0 before a check that fails](submit-exits-0-before-a-failed-check.md) | checks | open |

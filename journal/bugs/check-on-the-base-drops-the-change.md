@@ -8,3 +8,5 @@
 
 Looking at `HEAD` misses `git checkout origin/main -- FILE`, and refuses `git reset --soft`. Comparing with the base refuses a formatter that undoes a change of spacing. The first version refused `git stash pop`, so a file's own earlier states are remembered.
 Dropping the check's writes would let the gate pass, but would lose a formatter's edits in silence. A file that another program copies from a second work tree counts as the check's own edit.
+
+A second tester found that a file stayed judged after `cp` had put the run's own back, and that unpacking `HEAD`'s files elsewhere counted. The content must now have been at that path.

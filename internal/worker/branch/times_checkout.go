@@ -131,23 +131,31 @@ func (c *Checkout) Order(names []string, folders bool) (digest [sha256.Size]byte
 	return [sha256.Size]byte(sum.Sum(nil)), err
 }
 
-// Dates sorts out the times that programs have given to files. Those from first to last are the checkout's own,
-// and those from there to now were taken from the clock.
-type Dates struct{ first, last, now int64 }
-
-func (c *Checkout) datesNow() Dates {
-	b := c.branch
-	return Dates{b.times.CheckedOutSince(), c.madeNs, max(b.world.Now().UnixNano(), b.times.Latest())}
+// isAsFound reports whether programs have left a committed file as it was, but for a chmod that changed nothing.
+func (c *Checkout) isAsFound(e *entry) bool {
+	_, isRuns := c.states[e.path]
+	f := e.file
+	return !isRuns && f != nil && e.wasFile() && f.mode == e.base.Mode && f.mode == c.branch.checkedOut(f.mode) &&
+		!f.ownTime && f.mtimeNs == 0 && f.origin.path == e.path && f.carried == filetime.StampOf(e.base)
 }
 
-// IsCopied reports whether a time may be that of one of the checkout's files.
-func (d Dates) IsCopied(ns int64) bool { return d.first <= ns && ns <= d.last }
+// dates sorts out the times that programs have given to files. Those from first to last are the checkout's own,
+// and those from there to now were taken from the clock.
+type dates struct{ first, last, now int64 }
 
-// IsFromClock reports whether a time is from while the programs ran.
-func (d Dates) IsFromClock(ns int64) bool { return d.last < ns && ns <= d.now }
+func (c *Checkout) datesNow() dates {
+	b := c.branch
+	return dates{b.times.CheckedOutSince(), c.madeNs, max(b.world.Now().UnixNano(), b.times.Latest())}
+}
+
+// isCopied reports whether a time may be that of one of the checkout's files.
+func (d dates) isCopied(ns int64) bool { return d.first <= ns && ns <= d.last }
+
+// isFromClock reports whether a time is from while the programs ran.
+func (d dates) isFromClock(ns int64) bool { return d.last < ns && ns <= d.now }
 
 // fixed returns a file's date if a program would give it the same on any checkout, or else zero.
-func (d Dates) fixed(f *file) int64 {
+func (d dates) fixed(f *file) int64 {
 	if f.mtimeNs < d.first || f.mtimeNs > d.now {
 		return f.mtimeNs
 	}
@@ -155,8 +163,8 @@ func (d Dates) fixed(f *file) int64 {
 }
 
 // placeOf returns where a file belongs among the programs' writes.
-func (d Dates) placeOf(f *file) int64 {
-	if d.IsFromClock(f.mtimeNs) {
+func (d dates) placeOf(f *file) int64 {
+	if d.isFromClock(f.mtimeNs) {
 		return f.mtimeNs
 	}
 	return f.writtenNs
@@ -172,14 +180,4 @@ func (c *Checkout) RedoAge(write Write) {
 		return
 	}
 	e.file.built, e.file.asked, e.file.mtimeNs = write.Built, write.Built, write.DateNs
-}
-
-// RedoTargets follows the last RedoAge.
-func (c *Checkout) RedoTargets(folders []string) {
-	b := c.branch
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, dir := range folders {
-		b.entryAt(dir).cause = byBuild
-	}
 }

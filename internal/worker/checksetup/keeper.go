@@ -70,8 +70,9 @@ type Keeper struct {
 	Caches *buildcache.Caches
 
 	// added counts the results that have been kept.
-	added atomic.Uint64
-	roots sync.Map // of *root, by path
+	added  atomic.Uint64
+	roots  sync.Map // of *root, by path
+	copies copies
 
 	mu sync.Mutex
 	// kept has each tenant's results, the last used first. They share nothing with another's.
@@ -112,7 +113,7 @@ func (k *Keeper) Prepare(ctx context.Context, step *Step) (*Result, error) {
 		}
 		switch {
 		case serves && !isFirst: // if it is due, it is being renewed
-			if lent, err := found.lend(ctx, step.Checkout); lent != nil || err != nil {
+			if lent, err := found.lend(ctx, step); lent != nil || err != nil {
 				return lent, err
 			}
 		case !isFirst && !waited[f] && step.Waiting != nil:

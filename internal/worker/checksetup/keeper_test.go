@@ -244,3 +244,14 @@ func TestGoStartsAfreshWhenItsModulesChangeOrAreMissing(t *testing.T) {
 		result.Release(0)
 	}
 }
+
+func TestCopiesTakeNoMoreRoomThanTheyLeave(t *testing.T) {
+	var c copies
+	granted := 0
+	for granted < 10 && c.tryAdd(60, 450, false) {
+		granted++
+	}
+	if c.remove(60, 180); granted != 3 || !c.tryAdd(60, 450-120, false) || !new(copies).tryAdd(60, 70, false) {
+		t.Errorf("%d copies were made at once, or none followed", granted)
+	}
+}

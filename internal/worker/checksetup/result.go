@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -29,6 +28,8 @@ type Result struct {
 	record *seen.Record
 	bytes  int64
 	expiry *time.Timer
+	// copiedBytes is its part of the keeper's copies.
+	copiedBytes int64
 	// onlyGo says that only Go's own tools have written to Cache, and lacksModules that they could not fetch all of those.
 	onlyGo, lacksModules bool
 
@@ -57,7 +58,6 @@ func (r *Result) unless(err error) (*Result, error) {
 
 // make runs a step on the check's own checkout, and keeps a copy of the result if that can serve another.
 func (k *Keeper) make(ctx context.Context, step *Step, kind kind) (*Result, error) {
-	awaitKernelClock()
 	cache, err := k.Caches.NewFolder()
 	if err != nil {
 		return nil, err
@@ -79,9 +79,6 @@ func (k *Keeper) keepCopy(ctx context.Context, step *Step, of *Result, record *s
 	bytes, most := k.Caches.Measure(of.Cache, step.Limit)
 	most = min(most, k.Caches.Free()/2)
 	if bytes += record.WrittenBytes(); bytes > most || !of.IsCurrent(step) {
-		return
-	}
-	if _, err := newDater(of.Cache, record.Dates()); err != nil {
 		return
 	}
 	cache, err := k.Caches.Clone(ctx, of.Cache, most)
@@ -168,28 +165,20 @@ func (r *Result) isDue() bool {
 }
 
 // lend gives a check what a kept result stands for, in place of that. It returns nil if the result is of no more use.
-func (r *Result) lend(ctx context.Context, checkout *branch.Checkout) (*Result, error) {
+func (r *Result) lend(ctx context.Context, step *Step) (*Result, error) {
 	k := r.keeper
 	if k.touch(r); r.onlyGo {
 		return r, nil
 	}
-	cache, err := k.Caches.Clone(ctx, r.Cache, k.Caches.Free())
-	own, dates := k.newResult(r.kind, cache), (*dater)(nil)
-	if err == nil {
-		dates, err = newDater(cache, r.record.Dates())
-	}
+	own, err := r.copyCache(ctx, step)
 	if err != nil {
 		if ctx.Err() == nil {
 			k.drop(r)
 		}
 		r.Release(0)
-		own.Release(0)
 		return nil, context.Cause(ctx)
 	}
-	err = r.record.RedoAmong(checkout, loan{r.writes, sync.OnceFunc(func() { r.Release(0) })}, dates.until)
-	dates.until(math.MaxInt64)
-	awaitKernelClock()
-	return own.unless(cmp.Or(err, dates.err))
+	return own.unless(r.record.Redo(step.Checkout, loan{r.writes, sync.OnceFunc(func() { r.Release(0) })}))
 }
 
 // A loan is a result's writes, for as long as a branch may read them.
@@ -214,6 +203,7 @@ func (r *Result) Release(cpu time.Duration) {
 	if r.users--; r.users > 0 {
 		return
 	}
+	r.keeper.copies.remove(r.copiedBytes, 0)
 	if r.Cache != "" {
 		r.keeper.Caches.Discard(r.Cache)
 	}

@@ -2,7 +2,6 @@ package seen
 
 import (
 	"encoding/binary"
-	"io"
 	"path"
 	"slices"
 	"strings"
@@ -15,33 +14,7 @@ import (
 // bytecode that was current when the step ended is given its source's new time, as if the step had just run.
 
 // The header is a magic number, flags that are zero unless it has a hash, the source's time and its size. See PEP 552.
-const (
-	flagsAt, headerBytes = 4, 16
-	// BytecodeTimeAt is the offset of a BytecodeTime.
-	BytecodeTimeAt = 8
-)
-
-// BytecodeTime is how a header has its source's time.
-func BytecodeTime(ns int64) string {
-	return string(binary.LittleEndian.AppendUint32(nil, uint32(ns/1e9)))
-}
-
-// SourceOfBytecode returns the path of the source that a file would be compiled from, or "" if it is no bytecode.
-func SourceOfBytecode(file string) string {
-	dir, name := path.Split(file)
-	if !strings.HasSuffix(name, ".pyc") || path.Base(dir) != "__pycache__" {
-		return ""
-	}
-	module, _, _ := strings.Cut(name, ".")
-	return path.Join(dir, "..", module+".py")
-}
-
-// IsBytecodeOf reports whether a file is current for a source that has some time.
-func IsBytecodeOf(content io.ReaderAt, ns int64) bool {
-	header := make([]byte, headerBytes)
-	_, err := content.ReadAt(header, 0)
-	return err == nil && string(header[flagsAt:][:8]) == "\x00\x00\x00\x00"+BytecodeTime(ns)
-}
+const flagsAt, timeAt, headerBytes = 4, 8, 16
 
 // currentBytecode returns the source of each such file among the record's writes.
 func (r *Record) currentBytecode(checkout *branch.Checkout) map[string]string {
@@ -50,16 +23,19 @@ func (r *Record) currentBytecode(checkout *branch.Checkout) map[string]string {
 		places[write.Path] = i
 	}
 	for i, write := range r.observed.Writes {
-		source := SourceOfBytecode(write.Path)
-		if source == "" || write.Size < headerBytes {
+		dir, name := path.Split(write.Path)
+		if !strings.HasSuffix(name, ".pyc") || path.Base(dir) != "__pycache__" || write.Size < headerBytes {
 			continue
 		}
+		module, _, _ := strings.Cut(name, ".")
+		source, header := path.Join(dir, "..", module+".py"), make([]byte, headerBytes)
 		place, isWritten := places[source]
 		if _, isSeen := slices.BinarySearch(r.sorted, source); place > i || !isWritten && !isSeen {
 			continue // its time would not be known yet, or asking would be a new read
 		}
 		if _, content, _ := checkout.Branch().OwnFile(write.Path); content != nil {
-			if ns, isFile := timeOf(checkout, source); isFile && IsBytecodeOf(content, ns) {
+			_, err := content.ReadAt(header, 0)
+			if time, isFile := timeInHeader(checkout, source); err == nil && isFile && string(header[flagsAt:][:8]) == "\x00\x00\x00\x00"+time {
 				sources[write.Path] = source
 			}
 		}
@@ -67,16 +43,16 @@ func (r *Record) currentBytecode(checkout *branch.Checkout) map[string]string {
 	return sources
 }
 
-func timeOf(checkout *branch.Checkout, source string) (ns int64, isFile bool) {
+func timeInHeader(checkout *branch.Checkout, source string) (time string, isFile bool) {
 	info, err := branch.FS{Branch: checkout.Branch()}.Stat(source)
-	return info.MtimeNs, err == nil && info.Mode&agent.ModeType == agent.ModeFile
+	return string(binary.LittleEndian.AppendUint32(nil, uint32(info.MtimeNs/1e9))), err == nil && info.Mode&agent.ModeType == agent.ModeFile
 }
 
 // redated returns the saved bytes to use for a write that begins at an offset.
 func (r *Record) redated(checkout *branch.Checkout, write branch.Write, saved branch.Saved, offset int64) branch.Saved {
 	if source := r.bytecode[write.Path]; source != "" {
-		if ns, isFile := timeOf(checkout, source); isFile {
-			return patched{saved, offset + BytecodeTimeAt, BytecodeTime(ns)}
+		if time, isFile := timeInHeader(checkout, source); isFile {
+			return patched{saved, offset + timeAt, time}
 		}
 	}
 	return saved

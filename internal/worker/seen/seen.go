@@ -71,9 +71,9 @@ func TakeLast(checkout *branch.Checkout) (*Record, error) {
 }
 
 // CanRedo reports whether Redo would leave a checkout as the step did. That only makes new files, with new times.
-// The record may be nil.
+// It cannot date a folder that a build tool has touched. The record may be nil.
 func (r *Record) CanRedo() bool {
-	return r != nil && r.observed.Changed == "" && !r.observed.CopiesTimes
+	return r != nil && r.observed.Changed == "" && !r.observed.CopiesTimes && len(r.observed.Targets) == 0
 }
 
 // Of returns the record of an observation, from which the caller may have removed what does not matter to it.
@@ -167,27 +167,24 @@ func (r *Record) SaveWrites(checkout *branch.Checkout, to io.Writer) error {
 // Redo makes the step's writes on a checkout on which the record holds. It takes what SaveWrites gave, which the
 // checkout's branch will close. That may be nil for a record from TakeLast.
 func (r *Record) Redo(checkout *branch.Checkout, saved branch.Saved) error {
-	return r.RedoAmong(checkout, saved, func(int64) {})
-}
-
-// Dates are those of the step's checkout.
-func (r *Record) Dates() branch.Dates { return r.observed.Dates }
-
-// RedoAmong is Redo for a step that wrote elsewhere too. Before each write, catchUp is told when the step made that.
-func (r *Record) RedoAmong(checkout *branch.Checkout, saved branch.Saved, catchUp func(ns int64)) error {
 	if saved != nil {
 		checkout.Adopt(saved)
 	}
 	var offset int64
-	for _, write := range r.observed.Writes {
-		catchUp(write.PlaceNs)
+	for i, write := range r.observed.Writes {
+		if former := r.observed.Writes[max(i-1, 0)]; i > 0 && write.DateNs == 0 && write.PlaceNs != 0 && write.PlaceNs == former.PlaceNs {
+			info, err := branch.FS{Branch: checkout.Branch()}.Stat(former.Path)
+			if err != nil {
+				return err
+			}
+			write.DateNs = info.MtimeNs // the step gave them one time, as cp -p does
+		}
 		if err := redo(checkout, write, r.redated(checkout, write, saved, offset), offset); err != nil {
 			return err
 		}
 		checkout.RedoAge(write)
 		offset += write.Size
 	}
-	checkout.RedoTargets(r.observed.Targets)
 	checkout.LeaveTraits(r.observed.Traits)
 	checkout.LeaveOut(r.litter)
 	return nil

@@ -190,7 +190,7 @@ func TestWritesThatAreMadeAgainLandWithTheirAges(t *testing.T) {
 	early.Observe()
 	files := asMake(early)
 	_, err := files.Create("d/out", 0o644)
-	must(t, errors.Join(err, files.Touch("d")))
+	must(t, err)
 	record, err := seen.Take(early)
 	must(t, err)
 	var saved bytes.Buffer

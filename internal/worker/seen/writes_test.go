@@ -253,11 +253,12 @@ func TestARecordKeepsTheDatesThatItsStepGave(t *testing.T) {
 
 func TestOnlyAStepThatMakesNewFilesWithNewTimesCanBeRedone(t *testing.T) {
 	for name, step := range map[string]func(branch.FS) error{
-		"nothing": func(branch.FS) error { return nil },
-		"chmod":   func(files branch.FS) error { return files.Chmod("a", 0o755) },
-		"touch":   func(files branch.FS) error { return files.Touch("a") },
-		"write":   func(files branch.FS) error { return files.WriteAt("a", []byte("b"), 0) },
-		"remove":  func(files branch.FS) error { return files.Remove("a") },
+		"nothing":   func(branch.FS) error { return nil },
+		"same mode": func(files branch.FS) error { return files.Chmod("a", 0o644) },
+		"chmod":     func(files branch.FS) error { return files.Chmod("a", 0o755) },
+		"touch":     func(files branch.FS) error { return files.Touch("a") },
+		"write":     func(files branch.FS) error { return files.WriteAt("a", []byte("b"), 0) },
+		"remove":    func(files branch.FS) error { return files.Remove("a") },
 		"copied time": func(files branch.FS) error {
 			info, err := files.Stat("a")
 			return errors.Join(err, files.SetMtime("new", info.MtimeNs))
@@ -267,8 +268,26 @@ func TestOnlyAStepThatMakesNewFilesWithNewTimesCanBeRedone(t *testing.T) {
 		c.Observe()
 		_, err := branch.FS{Branch: c.Branch()}.Create("new", 0o644)
 		must(t, errors.Join(err, step(branch.FS{Branch: c.Branch()})))
-		if record, err := seen.Take(c); record.CanRedo() != (name == "nothing") || err != nil {
+		if record, err := seen.Take(c); record.CanRedo() != (name == "nothing" || name == "same mode") || err != nil {
 			t.Errorf("%s: it can be redone: %v (%v)", name, record.CanRedo(), err)
 		}
+	}
+}
+
+func TestFilesThatAStepGaveOneTimeKeepOne(t *testing.T) {
+	w := branchtest.New(t, nil)
+	cold, warm := checkOutWith(t, w, branch.Options{}), checkOutWith(t, w, branch.Options{})
+	cold.Observe()
+	files := branch.FS{Branch: cold.Branch()}
+	_, errCopy := files.Create("copy", 0o644)
+	source, err := files.Create("source", 0o644)
+	must(t, errors.Join(errCopy, err, files.SetMtime("copy", source.MtimeNs)))
+	record, err := seen.Take(cold)
+	must(t, err)
+	must(t, record.Redo(warm, nil))
+	copied, errCopy := branch.FS{Branch: warm.Branch()}.Stat("copy")
+	source, err = branch.FS{Branch: warm.Branch()}.Stat("source")
+	if must(t, errors.Join(errCopy, err)); copied.MtimeNs != source.MtimeNs {
+		t.Errorf("their times are %d and %d", copied.MtimeNs, source.MtimeNs)
 	}
 }

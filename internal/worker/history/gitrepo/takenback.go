@@ -13,7 +13,7 @@ import (
 
 // A check may look at another commit, as a size gate does, and its writes land. So what git writes there is judged.
 // A file is taken back once git has left it as the history has it, and not as the run does. It stays so whatever
-// another program makes of it, until git writes it again.
+// another program makes of it, until it is as the run has it, or git writes it again.
 
 // takenFiles has what git has written in a check.
 type takenFiles struct {
@@ -26,6 +26,8 @@ type takenFile struct {
 	// command is git's, while the state in which that left the file is yet to be judged.
 	command *string
 	isTaken bool
+	// writer is the last program to change it.
+	writer string
 	// own has the states in which other programs have left it. Git may bring those back, as from a stash.
 	own []gitformat.Node
 }
@@ -37,8 +39,17 @@ func (r *Repository) noteCheckChange(by branch.FS, path string) error {
 	}
 	r.taken.mu.Lock()
 	defer r.taken.mu.Unlock()
-	if by.Program == nil || by.Words == nil || !slices.Contains(writersOfHistory, by.Program()) {
-		return r.judgeTaken(path)
+	var writer string
+	if by.Program != nil {
+		writer = by.Program()
+	}
+	if f := r.taken.files[path]; by.Words == nil || !slices.Contains(writersOfHistory, writer) {
+		if f == nil || f.writer == writer {
+			return nil
+		}
+		err := r.judgeTaken(path)
+		f.writer = writer
+		return err
 	}
 	if r.taken.files == nil {
 		r.taken.files = map[string]*takenFile{}
@@ -46,7 +57,7 @@ func (r *Repository) noteCheckChange(by branch.FS, path string) error {
 	f := cmp.Or(r.taken.files[path], &takenFile{})
 	isOwn := f.command == nil && !f.isTaken
 	command, _ := splitCommand(by.Words())
-	r.taken.files[path], f.command = f, &command
+	r.taken.files[path], f.command, f.writer = f, &command, writer
 	if !isOwn {
 		return nil
 	}
@@ -75,23 +86,27 @@ func (r *Repository) TakenBack() ([]string, error) {
 
 func (r *Repository) judgeTaken(path string) error {
 	f := r.taken.files[path]
-	if f == nil || f.command == nil {
+	if f == nil || f.command == nil && !f.isTaken {
 		return nil
 	}
-	command, t := *f.command, r.current.Load().trunk
-	f.command, f.isTaken = nil, false
+	t := r.current.Load().trunk
 	left, isChanged, errLeft := r.leftAt(path)
 	runs, errRuns := r.nodeIn(t.tip().id, path)
 	landed, errLanded := r.nodeIn(t.landed().id, path)
-	isNew := runs.Mode == 0 && landed.Mode == 0
 	err := errors.Join(errLeft, errRuns, errLanded)
+	if f.command == nil {
+		f.isTaken = left != runs && !slices.Contains(f.own, left)
+		return err
+	}
+	command, isNew := *f.command, runs.Mode == 0 && landed.Mode == 0
+	f.command, f.isTaken = nil, false
 	switch {
 	case err != nil || !isChanged || left == runs || slices.Contains(f.own, left) || command == "rm" || command == "mv":
 	case left.Mode == 0:
 		f.isTaken = true
-	case isNew && (command == "show" || command == "cat-file" || left.ID == emptyBlob): // it is only git's output
+	case isNew && (command == "show" || command == "cat-file" || left.ID == emptyBlob || slices.Contains(unpackers, f.writer)): // it is only output
 	default:
-		f.isTaken, err = r.isInHistory(left.ID)
+		f.isTaken, err = r.isInHistory(path, left.ID)
 	}
 	return err
 }
@@ -108,10 +123,15 @@ func (r *Repository) leftAt(path string) (left gitformat.Node, isChanged bool, e
 	return left, isChanged, err
 }
 
-// isInHistory reports whether a file's content is in some commit that the check has not made.
-func (r *Repository) isInHistory(id gitformat.ID) (bool, error) {
-	if r.objects.source(id) != nil {
-		return true, nil
+// isInHistory reports whether a commit that the check has not made has some content at a path. Where git has not been
+// shown which paths an imported one has it at, any counts.
+func (r *Repository) isInHistory(path string, id gitformat.ID) (bool, error) {
+	if known := r.objects.known(id); len(known.sources)+len(known.places) > 0 {
+		return slices.ContainsFunc(known.places, func(at place) bool { return at.path == path }) ||
+			slices.ContainsFunc(known.sources, func(source any) bool {
+				stored, isBlob := source.(*blob)
+				return isBlob && stored.path == path
+			}), nil
 	}
 	_, _, err := r.objects.importedHistory().read(id)
 	if errors.Is(err, errNoObject) {
@@ -120,4 +140,11 @@ func (r *Repository) isInHistory(id gitformat.ID) (bool, error) {
 		return true, nil
 	}
 	return true, err
+}
+
+// known returns what the table has of an object, which may be nothing.
+func (t *table) known(id gitformat.ID) object {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return *cmp.Or(t.byFirst[id[0]][id], &object{})
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -47,8 +48,9 @@ func (c *cloner) clone(from, to string, exists bool) error {
 	} else if stat.Nlink > 1 && !info.IsDir() {
 		c.linked[stat.Ino] = to
 	}
-	if c.room -= info.Size(); c.room < 0 || hasAttributes(from) {
-		return fmt.Errorf("%s is too large to copy, or has extended attributes", from)
+	// Git's index has its files' inodes, so it would take each copy for an edit.
+	if c.room -= info.Size(); c.room < 0 || hasAttributes(from) || strings.HasSuffix(from, "/.git/index") {
+		return fmt.Errorf("%s is too large, or a copy would not be like it", from)
 	}
 	switch info.Mode().Type() {
 	case fs.ModeDir:

@@ -19,16 +19,21 @@ import (
 
 // steering has such variables, from `go help environment`, gcc(1), pkg-config(1), bash(1) and ld.so(8), each with what it may be.
 var steering = []struct{ name, harmless func() *regexp.Regexp }{
-	{lazy.Regexp(`^GOFLAGS$`), eachWord(`--?(mod|buildvcs|tags|count|p|vet|timeout|parallel)=[\w.,]*|--?(v|x|race|short|trimpath|modcacherw)`)},
-	{lazy.Regexp(`^CGO_\w+FLAGS$`), eachWord(`-([OgDUlm]|std=|W(no-)?)[\w=+.-]*|-[IL]/[\w./+-]*|-f(no-)?(PIC|PIE|pic|pie)|-pthread|-static`)},
-	{lazy.Regexp(`^(AR|CC|CXX|FC|GCCGO|PKG_CONFIG|(CC|CXX)_FOR_\w+)$`), lazy.Regexp(`^([\w.+-]*|/[\w./+-]+)$`)},
+	{lazy.Regexp(`^GOFLAGS$`), eachWord(`--?(mod|buildvcs|tags|count|p|vet|timeout|parallel)=[\w.,]*|--?(v|x|race|short|trimpath|modcacherw)|` +
+		`--?(ld|gc)flags=(all=)?-([swNl]|X=[\w./=+-]*)`)},
+	{lazy.Regexp(`^CGO_\w+FLAGS$`), eachWord(compilerFlag)},
+	{lazy.Regexp(`^(AR|CC|CXX|FC|GCCGO|PKG_CONFIG|(CC|CXX)_FOR_\w+)$`), lazy.Regexp(`^([\w.+-]*|/[\w./+-]+)( +(` + compilerFlag + `))*$`)},
 	{lazy.Regexp(`^(GOENV|GOWORK|GOAUTH)$`), lazy.Regexp(`^(|off|auto|netrc)$`)},
-	{lazy.Regexp(`^(CGO_\w+_ALLOW|GOCACHEPROG|BASH_ENV|BASH_FUNC_.*|CCC_OVERRIDE_OPTIONS|XDG_CONFIG_HOME)$`), lazy.Regexp(`^$`)},
+	{lazy.Regexp(`^(CGO_\w+_ALLOW|GOCACHEPROG|BASH_ENV|BASH_FUNC_.*|CCC_OVERRIDE_OPTIONS)$`), lazy.Regexp(`^$`)},
 	{lazy.Regexp(`^PATH$`), lazy.Regexp(`^/[^:]*(:/[^:]*)*$`)},
-	{lazy.Regexp(`^(GO(ROOT|PATH|CACHE|MODCACHE|TMPDIR)|GCCGOTOOLDIR|GCC_EXEC_PREFIX|HOME|TMPDIR|LD_(PRELOAD|AUDIT)|` +
+	{lazy.Regexp(`^(GO(ROOT|PATH|CACHE|MODCACHE|TMPDIR)|GCCGOTOOLDIR|GCC_EXEC_PREFIX|(XDG_CONFIG_)?HOME|TMPDIR|LD_(PRELOAD|AUDIT)|` +
 		`(C|LOC|GCONV_|COMPILER_|\w*LIBRARY_|\w+_INCLUDE_|CCACHE_\w*)PATH|CCACHE_PREFIX|PKG_CONFIG_(PATH|LIBDIR|SYSROOT_DIR))$`),
 		lazy.Regexp(`^(/[^:;\s]*(:/[^:;\s]*)*)?$`)},
 }
+
+// compilerFlag matches those of a C compiler that name no file, or only an absolute folder.
+const compilerFlag = `-([OgDUlm]|std=|W(no-)?)[\w=+.-]*|-[IL]/[\w./+-]*|-pthread|-static|-pipe|` +
+	`-f(no-)?(PIC|PIE|pic|pie|plt|omit-frame-pointer|stack-protector[\w-]*)|-Wl(,(--(no-)?as-needed|--gc-sections|-O\d|-s|-z,\w+|-rpath[,=]/[\w./+-]*))+`
 
 func eachWord(pattern string) func() *regexp.Regexp {
 	return lazy.Regexp(`^\s*((` + pattern + `)(\s+|$))*$`)

@@ -6,6 +6,7 @@ func TestNoVariableLeadsGoToTheWorkspace(t *testing.T) {
 	for leads, variables := range map[bool][]string{
 		false: {
 			"PWD=/workspace", "GOFLAGS=-mod=mod -trimpath", "PATH=/usr/bin:/bin", "GOENV=off", "CC=clang", "CC=/usr/bin/gcc-12", "GOCACHEPROG=",
+			"GOFLAGS=-ldflags=-s", "CC=gcc -m64", "CGO_LDFLAGS=-Wl,--as-needed,-z,relro", "XDG_CONFIG_HOME=/config",
 			"CGO_CFLAGS=-O2 -g -I/opt/include -DA=1 -Wno-unused", "LD_LIBRARY_PATH=/opt/lib", "GOOGLE_API_KEY=a/b", "GOPROXY=https://a,direct",
 		},
 		true: {

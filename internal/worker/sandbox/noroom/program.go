@@ -65,15 +65,19 @@ func (a *assembler) findMark(label string, marks *ebpf.Map) {
 		asm.JEq.Imm(asm.R0, 0, "end"), asm.StoreMem(asm.RFP, markAt, asm.R0, asm.DWord))
 }
 
-// probesMemory are the calls by which programs learn what is mapped, or how much they may have.
-var probesMemory = []uint32{unix.SYS_MINCORE, unix.SYS_MSYNC, unix.SYS_MADVISE, unix.SYS_MREMAP, unix.SYS_SHMGET}
+// probesMemory are the calls whose ENOMEM programs expect: they learn what is mapped, or how much they may have.
+var probesMemory = []uint32{unix.SYS_MMAP, unix.SYS_MPROTECT, unix.SYS_MREMAP, unix.SYS_MINCORE, unix.SYS_MSYNC, unix.SYS_MADVISE, unix.SYS_SHMGET}
+
+// fillsBuffer are the calls whose EFAULT no program expects. Others are given a bad address on purpose, as Rust gives statx.
+var fillsBuffer = []uint32{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_GETDENTS64}
 
 // markStarved notes an error that a call also gets if the kernel cannot charge it a page: for itself, or for the caller's buffer.
 func (a *assembler) markStarved(marks *ebpf.Map) {
 	a.at("starved", a.saved(number, "orig_ax"))
+	a.jumpIfCall("unexpected", fillsBuffer)
+	a.jumpIfAny(result, "end", -int32(unix.EFAULT))
 	a.jumpIfCall("end", probesMemory)
-	a.add(asm.JNE.Imm32(number, unix.SYS_MMAP, "unprobed"), a.saved(asm.R0, "r10"), asm.JSet.Imm(asm.R0, unix.MAP_HUGETLB, "end"))
-	a.findMark("unprobed", marks)
+	a.findMark("unexpected", marks)
 	a.add(asm.StoreMem(asm.R0, mayBeStarvedAt, result, asm.Word))
 }
 
