@@ -1101,3 +1101,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restored snapshot hid a changed source from `make`](restored-snapshot-hides-a-changed-source.md) | backups | fixed |
 | [A hook made a rebase write half of the files](hook-makes-a-rebase-write-half.md) | git | fixed |
 | [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
+| [An image's settings file leads to the shared cache (open)](image-settings-lead-to-the-shared-cache.md) | images | open |
+| [Files that a run was handed fill the disk (open)](handed-files-fill-the-disk.md) | workers | open |

@@ -5,3 +5,4 @@
 - **Cause.** The mask knew the key as it is, in lower case and in upper case.
 - **Fix.** It ignores case. The same tester read a replaced key from a host that lists its past requests, which is still open.
 - **Test.** `TestAKeyIsMaskedInAnyCase`.
+- **Open.** `faults/coding-agents/replaced-key-comes-back.sh`.
