@@ -60,7 +60,7 @@ var commitHeaders = regexp.MustCompile(`(?m)^(commit|Date:) .*`)
 
 func TestNoRestoredSnapshotUndoesACommitThatItHadTakenIn(t *testing.T) {
 	c := upSmall(t)
-	c.put("dir/util", "base\n")
+	c.put("dir/util", "base\n", "vendor/z", "1\n")
 	b := c.open()
 	b.exec("git rev-parse HEAD > /tmp/base; tar cf /tmp/copy dir")
 	c.sh("echo rival >> dir/util")
@@ -68,12 +68,15 @@ func TestNoRestoredSnapshotUndoesACommitThatItHadTakenIn(t *testing.T) {
 	snapshot := strings.TrimSpace(c.ok("branch", "exec", b.id, "--", "branchyard", "snapshot", "--keep", "/tmp"))
 	c.ok("branch", "close", b.id)
 	c, _ = c.restored()
-	for _, back := range []string{"/usr/bin/git reset --hard $(cat /tmp/base)", "/usr/bin/git checkout $(cat /tmp/base) -- dir", "tar xf /tmp/copy"} {
+	for _, back := range []string{
+		"/usr/bin/git reset --hard $(cat /tmp/base)", "/usr/bin/git checkout $(cat /tmp/base) -- dir", "tar xf /tmp/copy",
+		"tar xf /tmp/copy -C /tmp; echo mine >> /tmp/dir/util; tar -cC /tmp dir | tar -x",
+	} {
 		if receipt := c.run(back+"; ! grep rival dir/util", "--from", snapshot); receipt.Reason != api.ReasonGitUndo {
 			t.Errorf("after `%s`, got %v", back, receipt)
 		}
 	}
-	c.sh("echo mine >> dir/util; git commit -qam Mine; git stash list", "--from", snapshot)
+	c.sh("mkdir /tmp/vendor; echo 2 > /tmp/vendor/z; tar -cC /tmp vendor | tar -x; echo mine >> dir/util; git commit -qam Mine", "--from", snapshot)
 	c.prints("base\nrival\nmine\n", "cat", "dir/util")
 }
 

@@ -14,5 +14,5 @@ The backup now moves the repository to its own version, as a run would. It copie
 
 - What the references need is bounded at 262,144 names and 128 MiB. A snapshot that needs more is left out and named. That takes a stash or a work tree on a version from which very much has changed, or from before the trunk began again in a large workspace.
 - Commits that only a reflog names get 16,384 names and 8 MiB. Beyond that git cannot read their files, as under `retain`.
-- No version says what a commit from before the restore lacks, so the guard compares its files with the tip's.
+- No version says what a commit from before the restore lacks, so the guard compares its files with the tip's. The snapshot also lists the files that it knew and that rivals changed, and an archive that drops any line of one ends the run `git_undo`. Counting every file so refused the upgrade of a vendored one that no rival had touched.
 - An older program that restores such a backup drops the repository, as it always did.

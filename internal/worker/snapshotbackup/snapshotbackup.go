@@ -162,9 +162,13 @@ func forgetVersions(saved *pb.SavedRun) {
 	saved.Branch.StaleSince = 0
 	forgetArrivals(saved.Branch)
 	if origin := saved.Provenance; origin != nil {
-		if origin.Since = saved.Branch.Version; origin.Refreshed || origin.Exported || len(saved.Branch.Debts) > 0 {
-			origin.Since = 0 // so any line may be a rival's
+		for _, e := range saved.Branch.Entries {
+			if e.Base.GetKind() == pb.Entry_FILE && e.Base.Version > origin.Since {
+				origin.ChangedBefore = append(origin.ChangedBefore, e.Path)
+			}
 		}
+		origin.Since, origin.ChangedBefore = saved.Branch.Version, slices.Compact(slices.Sorted(slices.Values(origin.ChangedBefore)))
+		origin.Refreshed = origin.Refreshed || len(saved.Branch.Debts) > 0
 	}
 	for _, dropped := range saved.Branch.DroppedWrites {
 		dropped.Fork = 0

@@ -235,7 +235,9 @@ type SavedProvenance struct {
 	UsedGit   bool   `protobuf:"varint,3,opt,name=used_git,json=usedGit,proto3" json:"used_git,omitempty"`
 	Exported  bool   `protobuf:"varint,4,opt,name=exported,proto3" json:"exported,omitempty"`
 	// The files that lack another run's change. They count if the repository, which could tell, is gone.
-	Undone        []string `protobuf:"bytes,5,rep,name=undone,proto3" json:"undone,omitempty"`
+	Undone []string `protobuf:"bytes,5,rep,name=undone,proto3" json:"undone,omitempty"`
+	// The files that it knew, and that other runs changed after it began and before a restore. No version has their older states.
+	ChangedBefore []string `protobuf:"bytes,200,rep,name=changed_before,json=changedBefore,proto3" json:"changed_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *SavedProvenance) GetExported() bool {
 func (x *SavedProvenance) GetUndone() []string {
 	if x != nil {
 		return x.Undone
+	}
+	return nil
+}
+
+func (x *SavedProvenance) GetChangedBefore() []string {
+	if x != nil {
+		return x.ChangedBefore
 	}
 	return nil
 }
@@ -2104,13 +2113,14 @@ const file_branchyard_cluster_saved_proto_rawDesc = "" +
 	"\n" +
 	"provenance\x18\xaa\x01 \x01(\v2#.branchyard.cluster.SavedProvenanceR\n" +
 	"provenance\x12\x15\n" +
-	"\x05aside\x18\xab\x01 \x01(\tR\x05aside\"\x94\x01\n" +
+	"\x05aside\x18\xab\x01 \x01(\tR\x05aside\"\xbc\x01\n" +
 	"\x0fSavedProvenance\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1c\n" +
 	"\trefreshed\x18\x02 \x01(\bR\trefreshed\x12\x19\n" +
 	"\bused_git\x18\x03 \x01(\bR\ausedGit\x12\x1a\n" +
 	"\bexported\x18\x04 \x01(\bR\bexported\x12\x16\n" +
-	"\x06undone\x18\x05 \x03(\tR\x06undone\"\xa4\x06\n" +
+	"\x06undone\x18\x05 \x03(\tR\x06undone\x12&\n" +
+	"\x0echanged_before\x18\xc8\x01 \x03(\tR\rchangedBefore\"\xa4\x06\n" +
 	"\x0fSavedRepository\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12D\n" +

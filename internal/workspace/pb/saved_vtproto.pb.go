@@ -97,6 +97,11 @@ func (m *SavedProvenance) CloneVT() *SavedProvenance {
 		copy(tmpContainer, rhs)
 		r.Undone = tmpContainer
 	}
+	if rhs := m.ChangedBefore; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ChangedBefore = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -875,6 +880,15 @@ func (this *SavedProvenance) EqualVT(that *SavedProvenance) bool {
 	}
 	for i, vx := range this.Undone {
 		vy := that.Undone[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ChangedBefore) != len(that.ChangedBefore) {
+		return false
+	}
+	for i, vx := range this.ChangedBefore {
+		vy := that.ChangedBefore[i]
 		if vx != vy {
 			return false
 		}
@@ -2226,6 +2240,17 @@ func (m *SavedProvenance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChangedBefore) > 0 {
+		for iNdEx := len(m.ChangedBefore) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ChangedBefore[iNdEx])
+			copy(dAtA[i:], m.ChangedBefore[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChangedBefore[iNdEx])))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if len(m.Undone) > 0 {
 		for iNdEx := len(m.Undone) - 1; iNdEx >= 0; iNdEx-- {
@@ -4280,6 +4305,12 @@ func (m *SavedProvenance) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ChangedBefore) > 0 {
+		for _, s := range m.ChangedBefore {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5816,6 +5847,38 @@ func (m *SavedProvenance) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Undone = append(m.Undone, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedBefore", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangedBefore = append(m.ChangedBefore, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11713,6 +11776,42 @@ func (m *SavedProvenance) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Undone = append(m.Undone, stringValue)
+			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedBefore", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ChangedBefore = append(m.ChangedBefore, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -24,6 +24,8 @@ type restoredFiles struct {
 	// since is the version at which the work began. refreshed says that the branch has passed a change to what it had read.
 	since     uint64
 	refreshed bool
+	// changedBefore is as in pb.SavedProvenance, and in order. Any line of those files may be another run's.
+	changedBefore []string
 	// usedGit says that the agent may know the ids of commits, and exported that it may have a patch back to one.
 	usedGit, exported bool
 	// ownCommands are the last few of git that have opened the workspace's objects, and so take no such copy.
@@ -82,6 +84,19 @@ func (s *restoredFiles) originOf(name string, by branch.FS) origin {
 
 func (s *restoredFiles) mayBeOutdated() bool { return s.refreshed || s.exported }
 
+func (s *restoredFiles) changedBeforeRestore(path string) bool {
+	_, found := slices.BinarySearch(s.changedBefore, path)
+	return found
+}
+
+// sinceFor returns the version after which a file's changes are other runs'.
+func (s *restoredFiles) sinceFor(path string) uint64 {
+	if s.changedBeforeRestore(path) {
+		return 0
+	}
+	return s.since
+}
+
 // update runs body under the lock.
 func (s *restoredFiles) update(body func()) {
 	s.mu.Lock()
@@ -120,7 +135,7 @@ func (r *Repository) noteRestore(by branch.FS, path string, replaces bool) error
 		s.refreshed = true
 		return r.reviewRestored()
 	}
-	if !s.mayBeOutdated() || r.Checkout != nil || r.Branch.Origin() <= s.since || gitignore.InGitDir(path) {
+	if !s.mayBeOutdated() || r.Checkout != nil || r.Branch.Origin() <= s.sinceFor(path) || gitignore.InGitDir(path) {
 		return nil
 	}
 	var name string
@@ -162,13 +177,13 @@ func (r *Repository) reviewRestored() error {
 // reviewRestore judges the state in which the last writer has left a file.
 func (r *Repository) reviewRestore(path string, f *restoredFile) (err error) {
 	if until := r.Branch.Origin(); f.until != until {
-		if f.changes, err = r.rivalChangesTo(path, r.restored.since, until); err != nil {
+		if f.changes, err = r.rivalChangesTo(path, r.restored.sinceFor(path), until); err != nil {
 			return err
 		}
 		f.until = until
 	}
 	from := max(f.from, f.undone)
-	if from == fromArchive && r.restored.since == 0 { // after a restore, nothing says which text is older
+	if from == fromArchive && r.restored.changedBeforeRestore(path) { // nothing says which text is older
 		from = fromCheckpoint
 	}
 	f.writer, f.from, f.undone = noWriter, fromAgent, fromAgent
@@ -202,7 +217,7 @@ func (r *Repository) undoneByCopies() (paths []string, err error) {
 func (r *Repository) SaveProvenance() (saved *pb.SavedProvenance, undone []string, err error) {
 	s := &r.restored
 	s.update(func() {
-		saved = &pb.SavedProvenance{Since: s.since, Refreshed: s.refreshed, UsedGit: s.usedGit, Exported: s.exported}
+		saved = &pb.SavedProvenance{Since: s.since, Refreshed: s.refreshed, UsedGit: s.usedGit, Exported: s.exported, ChangedBefore: s.changedBefore}
 	})
 	undone, err = r.undoneByCopies()
 	return saved, undone, err
@@ -213,6 +228,7 @@ func (r *Repository) RestoreProvenance(saved *pb.SavedProvenance) {
 	s := &r.restored
 	s.update(func() {
 		s.since, s.refreshed = min(s.since, saved.Since), s.refreshed || saved.Refreshed
+		s.changedBefore = saved.ChangedBefore
 		s.usedGit, s.exported = s.usedGit || saved.UsedGit, s.exported || saved.Exported
 	})
 }
