@@ -6,6 +6,8 @@
 
 **Cause.** A start took the outcome of the first id alone, and since [an earlier fix](retry-takes-an-old-outcome.md) a retry passed over every id that was taken.
 
-**Fix.** Both walk the run's later ids. A try that succeeded, and is the tenant's own with the same kind and command, stands for the run. A retry is refused while such a try is queued elsewhere. Commands are compared as receipts summarize them, so by their first 200 characters.
+**Fix.** A retry is refused, naming the line, if it would pass the tenant's own try that has committed or is queued, and whose summary is the same. The run still counts as failed.
+
+**What failed on the way.** At first such a try stood for the run. A tester showed that a line with other variables, or a command that differs after 200 characters, then counted as committed and never ran. A summary can only show that two jobs differ. To know that they are the same, receipts would need a digest of the whole request.
 
 **Test.** `internal/gateway/queue/tries_test.go`.

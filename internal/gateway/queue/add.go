@@ -92,11 +92,7 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 	}
 	defer releaseIDs()
 	result := &api.StartCampaignResult{Added: uint32(len(plan.Lines))}
-	var failed []schedule.Run
-	if result.AlreadyRun, failed, err = t.checkIDs(plan.Lines, summary.KindOfCommand(request.Defaults.GetDryRun())); err != nil {
-		return nil, err
-	}
-	if plan.Succeeded, err = t.succeededTries(ctx, failed, plan.Lines, request.Defaults); err != nil {
+	if result.AlreadyRun, err = t.checkIDs(plan.Lines, summary.KindOfCommand(request.Defaults.GetDryRun())); err != nil {
 		return nil, err
 	}
 	if created || changesLimit || len(plan.Lines) > 0 {
@@ -146,43 +142,38 @@ func checkSize(size int) error {
 	return limits.Check("the size of a queued run's command, environment and input", int64(size), limits.QueuedSpecSize)
 }
 
-// checkIDs refuses an id that is another tenant's or another kind's, or is queued elsewhere. It counts the tenant's own earlier runs,
-// and returns those that failed, numbered by their places in lines.
-func (t *scheduler) checkIDs(lines []schedule.Line, kind summary.Kind) (earlier uint32, failed []schedule.Run, err error) {
+// checkIDs refuses an id that is another tenant's or another kind's, or is queued elsewhere. It counts the tenant's own earlier runs.
+func (t *scheduler) checkIDs(lines []schedule.Line, kind summary.Kind) (earlier uint32, err error) {
 	refuse := func(line schedule.Line, why string) error {
 		return failure(connect.CodeAlreadyExists, "line %d: the id %q %s", line.Number, line.ID, why)
 	}
-	for first := 0; first < len(lines); first += idsPerFind {
-		some := lines[first:min(first+idsPerFind, len(lines))]
+	for some := range slices.Chunk(lines, idsPerFind) {
 		ids := make([]string, len(some))
 		for i, line := range some {
 			switch place, queued := t.queuedIn(line.ID); {
 			case queued && place.Tenant != t.tenant:
-				return 0, nil, refuse(line, "belongs to another tenant's run")
+				return 0, refuse(line, "belongs to another tenant's run")
 			case queued && isSingles(place.Campaign):
-				return 0, nil, refuse(line, "is queued already")
+				return 0, refuse(line, "is queued already")
 			case queued:
-				return 0, nil, refuse(line, "is queued already, in the campaign "+place.Campaign)
+				return 0, refuse(line, "is queued already, in the campaign "+place.Campaign)
 			}
 			ids[i] = line.ID
 		}
 		found, err := t.cluster.Find(t.ctx, t.tenant, ids)
 		if err != nil {
-			return 0, nil, err
+			return 0, err
 		}
 		for _, run := range found {
-			switch {
-			case run.Owner != t.tenant:
-				return 0, nil, refuse(some[slices.Index(ids, run.ID)], "belongs to another tenant's run")
-			case kind.Repeats(run.ID, run.Kind) != nil:
-				return 0, nil, refuse(some[slices.Index(ids, run.ID)], fmt.Sprintf("was used for another kind of request (%v)", run.Kind))
-			case run.Receipt != nil && !run.succeeded():
-				failed = append(failed, schedule.Run{ID: run.ID, Number: int32(first + slices.Index(ids, run.ID))})
+			if run.Owner != t.tenant {
+				return 0, refuse(some[slices.Index(ids, run.ID)], "belongs to another tenant's run")
+			} else if kind.Repeats(run.ID, run.Kind) != nil {
+				return 0, refuse(some[slices.Index(ids, run.ID)], fmt.Sprintf("was used for another kind of request (%v)", run.Kind))
 			}
 		}
 		earlier += uint32(len(found))
 	}
-	return earlier, failed, nil
+	return earlier, nil
 }
 
 // queuedIn is Lookup, except that it passes over this tenant's runs that have ended.

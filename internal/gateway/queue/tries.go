@@ -15,13 +15,38 @@ import (
 // Tries that another campaign made
 //
 // A run's retries outlive its campaign, and several campaigns may have one id. So a later id may be taken by a try of the
-// same job, which must not land again, or by a run that only has the name. The command tells them apart.
+// same job, which must not land again, or by a run that only has the name. A receipt has only a summary of its command,
+// which can show that a job is another, but never that it is the same. So a retry that meets an equal one is refused.
 
-// A specFinder returns what a failed run asks for.
-type specFinder func(schedule.Run) (*api.RunSpec, error)
-
-func (f Found) succeeded() bool {
-	return f.Receipt.GetOutcome() == api.Committed || f.Receipt != nil && f.Receipt.DryRunSucceeded()
+// chooseTries gives each of some failed runs the first of its further tries whose id no other run has.
+func (t *scheduler) chooseTries(ctx context.Context, c *campaign, runs []schedule.Run, tries schedule.Tries) error {
+	for some := range slices.Chunk(runs, idsPerFind) {
+		for len(some) > 0 {
+			byID := make(map[string]schedule.Run, len(some))
+			for _, run := range some {
+				for queued := true; queued; {
+					run.ID, tries[run.Number] = schedule.NextTry(run.ID)
+					var err error
+					if queued, err = t.passQueued(c, run); err != nil {
+						return err
+					}
+				}
+				byID[run.ID] = run
+			}
+			found, err := t.cluster.Find(ctx, t.tenant, slices.Sorted(maps.Keys(byID)))
+			if err != nil {
+				return err
+			}
+			some = nil
+			for _, taken := range found {
+				if err := t.passFound(c, byID[taken.ID], taken); err != nil {
+					return err
+				}
+				some = append(some, byID[taken.ID])
+			}
+		}
+	}
+	return nil
 }
 
 func (t *scheduler) summaryOf(spec *api.RunSpec) string {
@@ -29,84 +54,36 @@ func (t *scheduler) summaryOf(spec *api.RunSpec) string {
 	return summary.Of(spec, tenant)
 }
 
-// didJob reports whether a run that has the id of a failed one's later try has done that one's work.
-func (t *scheduler) didJob(found Found, run schedule.Run, specOf specFinder) (bool, error) {
-	if found.Owner != t.tenant || !found.succeeded() {
-		return false, nil
+// passQueued reports whether a try's id is queued. It fails if that may be the same job.
+func (t *scheduler) passQueued(c *campaign, try schedule.Run) (queued bool, err error) {
+	place, queued := t.queuedIn(try.ID)
+	if !queued || place.Tenant != t.tenant {
+		return queued, nil
 	}
-	spec, err := specOf(run)
+	other, rival, pending := t.pending(place.Campaign, try.ID)
+	if !pending {
+		return false, nil // it has just got its receipt
+	}
+	own, err := t.spec(c, try)
 	if err != nil {
-		return false, err
+		return true, err
 	}
-	return summary.KindOfSpec(spec).Repeats(found.ID, found.Kind) == nil && found.Receipt.Summary == t.summaryOf(spec), nil
-}
-
-// walkTries gives each of some failed runs the first of its further tries that has done its work, or whose id is free.
-// It returns the former. passQueued hears of each id on the way that is queued.
-func (t *scheduler) walkTries(
-	ctx context.Context, runs []schedule.Run, tries schedule.Tries, specOf specFinder, passQueued func(schedule.Run, Place) error,
-) (schedule.Tries, error) {
-	succeeded := schedule.Tries{}
-	for some := range slices.Chunk(runs, idsPerFind) {
-		for len(some) > 0 {
-			byID := make(map[string]schedule.Run, len(some))
-			for _, run := range some {
-				for {
-					run.ID, tries[run.Number] = schedule.NextTry(run.ID)
-					if place, queued := t.queuedIn(run.ID); !queued {
-						break
-					} else if err := passQueued(run, place); err != nil {
-						return nil, err
-					}
-				}
-				byID[run.ID] = run
-			}
-			found, err := t.cluster.Find(ctx, t.tenant, slices.Sorted(maps.Keys(byID)))
-			if err != nil {
-				return nil, err
-			}
-			some = nil
-			for _, taken := range found {
-				run := byID[taken.ID]
-				if done, err := t.didJob(taken, run, specOf); err != nil {
-					return nil, err
-				} else if done {
-					succeeded[run.Number] = tries[run.Number]
-				} else {
-					some = append(some, run)
-				}
-			}
-		}
+	theirs, err := t.spec(other, rival)
+	if err == nil && own.DryRun == theirs.DryRun && t.summaryOf(own) == t.summaryOf(theirs) {
+		err = failure(connect.CodeAlreadyExists, "the try %q is queued already, and may be the same job: wait for it", try.ID)
 	}
-	return succeeded, nil
+	return true, err
 }
 
-// succeededTries finds the retries that did the work of some new lines, whose first tries had failed.
-func (t *scheduler) succeededTries(ctx context.Context, failed []schedule.Run, lines []schedule.Line, defaults *api.RunSpec) (schedule.Tries, error) {
-	specOf := func(run schedule.Run) (*api.RunSpec, error) { return lines[run.Number].Merged(defaults) }
-	return t.walkTries(ctx, failed, schedule.Tries{}, specOf, func(schedule.Run, Place) error { return nil })
-}
-
-// chooseTries names the next try of some of a campaign's failed runs. It refuses one that another campaign is trying again.
-func (t *scheduler) chooseTries(ctx context.Context, c *campaign, runs []schedule.Run, tries schedule.Tries) error {
-	specOf := func(run schedule.Run) (*api.RunSpec, error) { return t.spec(c, run) }
-	_, err := t.walkTries(ctx, runs, tries, specOf, func(run schedule.Run, place Place) error {
-		if place.Tenant != t.tenant {
-			return nil
-		}
-		other, rival, pending := t.pending(place.Campaign, run.ID)
-		if !pending {
-			return schedule.ErrEnding // so the call comes again, and finds its receipt
-		}
-		own, err := specOf(run)
-		if err != nil {
-			return err
-		}
-		theirs, err := t.spec(other, rival)
-		if err == nil && t.summaryOf(own) == t.summaryOf(theirs) {
-			err = failure(connect.CodeAlreadyExists, "the try %q is queued already: retry once it has ended", run.ID)
-		}
-		return err
-	})
+// passFound fails if the run that has a try's id may have landed the same job.
+func (t *scheduler) passFound(c *campaign, try schedule.Run, found Found) error {
+	if found.Owner != t.tenant || found.Receipt.GetOutcome() != api.Committed {
+		return nil
+	}
+	own, err := t.spec(c, try)
+	if err == nil && !own.DryRun && found.Receipt.Summary == t.summaryOf(own) {
+		err = failure(connect.CodeAlreadyExists, "the try %q has committed, and may be the same job, so nothing was retried: "+
+			"start a campaign without the line %q, or with a new id for it if it should run again", try.ID, schedule.FirstID(try.ID))
+	}
 	return err
 }

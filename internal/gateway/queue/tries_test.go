@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"connectrpc.com/connect"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-func TestAJobThatAnotherCampaignsRetryDidIsNotDoneAgain(t *testing.T) {
+func TestAJobThatAnotherRetryMayHaveDoneIsNeitherRedoneNorCounted(t *testing.T) {
 	const job = `{"id": "x", "command": ["false"]}`
 	for _, startsFirst := range []bool{false, true} {
 		for command, redone := range map[string]bool{"false": false, "another job": true} {
@@ -27,11 +28,15 @@ func TestAJobThatAnotherCampaignsRetryDidIsNotDoneAgain(t *testing.T) {
 					cluster.receipts["x.retry1"] = &api.Receipt{Outcome: api.Aborted, Summary: "false"}
 					cluster.receipts["x.retry2"] = &api.Receipt{Outcome: api.Committed, Summary: command}
 					cluster.mutex.Unlock()
-					if ask(t, s, startCall("c", job)); startsFirst || redone {
-						ask(t, s, controlCall("c", api.ControlCampaignRequest_ACTION_RETRY))
+					ask(t, s, startCall("c", job))
+					retry := controlCall("c", api.ControlCampaignRequest_ACTION_RETRY)
+					retry.Tenant = "red"
+					if _, err := s.Call(ctx, retry); (err == nil) != redone || !redone && connect.CodeOf(err) != connect.CodeAlreadyExists {
+						t.Fatalf("the retry gave %v", err)
 					}
+					synctest.Wait()
 					get := &pb.QueueCall{Call: &pb.QueueCall_Get{Get: &api.GetCampaignRequest{Name: "c"}}}
-					if status := ask(t, s, get).Campaigns[0]; slices.Contains(cluster.sent, "x.retry3") != redone || (status.Committed == 0) != redone {
+					if status := ask(t, s, get).Campaigns[0]; slices.Contains(cluster.sent, "x.retry3") != redone || status.Committed > 0 {
 						t.Fatalf("%v were sent, and the status is %v", cluster.sent, status)
 					}
 				})

@@ -140,11 +140,9 @@ type QueueIndex struct {
 	After       []uint32 `protobuf:"varint,3,rep,packed,name=after,proto3" json:"after,omitempty"`
 	UnixNs      int64    `protobuf:"varint,4,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
 	// None of them is a dry run, so an earlier dry run with one of the ids is no success.
-	MustCommit bool `protobuf:"varint,5,opt,name=must_commit,json=mustCommit,proto3" json:"must_commit,omitempty"`
-	// For each run, the retry that had succeeded before it was added, and stands for it. Zeros at the end are left out.
-	SucceededTries []uint32 `protobuf:"varint,6,rep,packed,name=succeeded_tries,json=succeededTries,proto3" json:"succeeded_tries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MustCommit    bool `protobuf:"varint,5,opt,name=must_commit,json=mustCommit,proto3" json:"must_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueueIndex) Reset() {
@@ -210,13 +208,6 @@ func (x *QueueIndex) GetMustCommit() bool {
 		return x.MustCommit
 	}
 	return false
-}
-
-func (x *QueueIndex) GetSucceededTries() []uint32 {
-	if x != nil {
-		return x.SucceededTries
-	}
-	return nil
 }
 
 // QueueSpecs is what starting a batch's runs needs.
@@ -915,7 +906,7 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\x0erestored_below\x18\a \x01(\rR\rrestoredBelow\x12)\n" +
 	"\x10earlier_controls\x18\x14 \x03(\x06R\x0fearlierControls\x12&\n" +
 	"\fheld_version\x18\x15 \x01(\x04H\x00R\vheldVersion\x88\x01\x01B\x0f\n" +
-	"\r_held_versionJ\x04\b\x06\x10\a\"\xba\x01\n" +
+	"\r_held_versionJ\x04\b\x06\x10\a\"\x91\x01\n" +
 	"\n" +
 	"QueueIndex\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12!\n" +
@@ -923,8 +914,7 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x03(\rR\x05after\x12\x17\n" +
 	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\x12\x1f\n" +
 	"\vmust_commit\x18\x05 \x01(\bR\n" +
-	"mustCommit\x12'\n" +
-	"\x0fsucceeded_tries\x18\x06 \x03(\rR\x0esucceededTries\"l\n" +
+	"mustCommit\"l\n" +
 	"\n" +
 	"QueueSpecs\x122\n" +
 	"\bdefaults\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\bdefaults\x12\x12\n" +

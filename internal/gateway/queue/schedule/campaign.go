@@ -106,9 +106,6 @@ func (c *Campaign) Append(index *pb.QueueIndex, outcomes *pb.QueueOutcomes) {
 	c.links += len(after)
 	for i, id := range index.Ids {
 		number, e := int32(len(c.entries)), entry{id: id}
-		if i < len(index.SucceededTries) {
-			e.retries = index.SucceededTries[i]
-		}
 		if stored := outcomes.GetRuns(); len(stored) > 0 {
 			e.retries, e.outcome = stored[i]>>outcomeBits, outcome(stored[i]%(1<<outcomeBits))
 		}

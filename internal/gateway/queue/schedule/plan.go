@@ -26,10 +26,8 @@ type Batch struct {
 type Plan struct {
 	// Lines are the new ones.
 	Lines []Line
-	// Succeeded has, by a place in Lines, the earlier retry that stands for that run.
-	Succeeded Tries
-	first     int32
-	after     [][]int32
+	first int32
+	after [][]int32
 }
 
 // Number returns the number of the run whose first try has an id.
@@ -135,10 +133,6 @@ func (p *Plan) Batches(defaults *api.RunSpec, now time.Time) (batches []Batch) {
 			last, size = Batch{index, &pb.QueueSpecs{Defaults: defaults}}, 0
 			batches = append(batches, last)
 		}
-		if try := p.Succeeded[int32(i)]; try > 0 {
-			gap := make([]uint32, len(last.Index.Ids)-len(last.Index.SucceededTries))
-			last.Index.SucceededTries = append(append(last.Index.SucceededTries, gap...), try)
-		}
 		last.Index.Ids = append(last.Index.Ids, line.ID)
 		last.Index.AfterCounts = append(last.Index.AfterCounts, uint32(len(p.after[i])))
 		for _, number := range p.after[i] {
@@ -181,9 +175,4 @@ func Spec(specs *pb.QueueSpecs, run Run) (*api.RunSpec, error) {
 func variableName(pair string) string {
 	name, _, _ := strings.Cut(pair, "=")
 	return name
-}
-
-// Merged returns what a line asks for, given the defaults of its file.
-func (l Line) Merged(defaults *api.RunSpec) (*api.RunSpec, error) {
-	return Spec(&pb.QueueSpecs{Defaults: defaults, Runs: [][]byte{l.Spec}}, Run{ID: l.ID})
 }
