@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -30,9 +31,11 @@ type folderStory struct {
 	// had has the paths that the workspace has ever had, and forgot says that it cannot tell which those are.
 	had    map[string]bool
 	forgot bool
+	// alone leaves out the second user and the copies, which end a record.
+	alone bool
 }
 
-func TestAFoldersImportLandsOnlyWhatItsRecordShowsChanged(t *testing.T) {
+func newFolderStory(t *testing.T) *folderStory {
 	s := &folderStory{cluster: up(t, oneOfEach...), random: storyRandom(t), folder: filepath.Join(t.TempDir(), "folder")}
 	s.setPolicy("[[merge]]\npath = 'log'\nrule = 'append'\n")
 	s.ok("tenant", "set", "checks", "--required-check", "echo passed >> checked")
@@ -42,6 +45,20 @@ func TestAFoldersImportLandsOnlyWhatItsRecordShowsChanged(t *testing.T) {
 	s.bases = map[string]map[string]string{s.user: {}, t.TempDir(): {}}
 	s.void(true)
 	s.export("")
+	return s
+}
+
+func TestAnExportedFolderLandsOnlyItsOwnEdits(t *testing.T) {
+	s := newFolderStory(t)
+	s.alone = true
+	s.ok("retain", "2")
+	for step := range 200 {
+		s.step(step)
+	}
+}
+
+func TestAFoldersImportLandsOnlyWhatItsRecordShowsChanged(t *testing.T) {
+	s := newFolderStory(t)
 	for step := range 240 {
 		for path := range s.head {
 			s.had[path] = true
@@ -71,6 +88,10 @@ func (s *folderStory) step(step int) {
 		setOrDelete(s.local, path, content)
 	case action < 21:
 		s.export(pick(s.random, "", "", "sub", "a"))
+	case s.alone && action < 26:
+		moved := fmt.Sprint(s.folder, step)
+		s.must(os.Rename(s.folder, moved))
+		s.folder = moved
 	case action < 23:
 		users := slices.Sorted(maps.Keys(s.bases))
 		s.user = users[1-slices.Index(users, s.user)]

@@ -226,3 +226,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [where-the-bytes-came-from](where-the-bytes-came-from.md) | When does a checkpoint, an archive or an older branch undo another run's commit? |
 | [exact-shortcuts](exact-shortcuts.md) | When may a kept set-up or a check ahead stand for the real one, and what does that cost? |
 | [git-in-a-backup](git-in-a-backup.md) | How does a snapshot's repository reach a cluster that has none of its history? |
+| [review-of-tests-changed-since-0.6](review-of-tests-changed-since-0.6.md) | Is each test that changed since 0.6 as strict as before? |

@@ -54,6 +54,8 @@ unshare -m sh -ec 'mount -t ramfs ramfs plain; export XDG_STATE_HOME=$PWD/first
 	! "$BY" import plain --prefix own' >said 2>&1 || fail "with no extended attributes: $(cat said)"
 has own/a 3; has own/b b; [ "$(by ls own | xargs)" = "a b c d" ] || fail "the mark was imported"
 
+copy restarted; land 'rm restarted/a'; must by down; must by up; refused restarted/a restarted
+
 copy confined; land 'echo theirs >confined/a'
 must by tenant set confined --read-prefix confined --write-prefix confined
 BRANCHYARD_TOKEN=$(by tenant token confined) refused confined/a confined
