@@ -49,6 +49,22 @@ var proofCases = map[string]string{
 		review late 'echo 1 > b; branchyard context put ticket open'; by context put ticket other; fails 'no longer fits' by import r --rev run/late
 		review bad 'echo > bad' --tenant red; fails check_failed by import r --rev run/bad
 		by message send inbox one; review took 'branchyard message receive inbox > b'; fails mailbox by import r --rev run/took; is 'a b 0' eval 'by ls; by cat b'`,
+	"a review beside people's commits": `by tenant set web; by tenant set red --required-check true; land 'seq 30 > list'; by export --git r; r merge --ff-only branchyard
+		review one 'sed -i s/^2$/two/ list' --tenant web; commit 'sed -i s/^25$/person/ list'; r merge --no-edit run/one; by import r --id same
+		review two 'echo 1 > c' --tenant web; r merge --squash run/two; echo person > r/b; r commit -qa --no-edit; by import r --id squashed
+		review three 'echo 1 > d' --tenant web; r merge --no-edit run/three; by import r --id alone
+		by revert --all-of web --since 1; is 'a b c list person two person' eval 'by ls; by cat b; by cat list | grep "[a-z]"'; fails already by apply one
+		review four 'echo 1 > e' --tenant red; commit 'echo person > a'; r merge --no-edit run/four; fails 'in steps' by import r
+		by import r --rev HEAD^; by import r --id checked; by receipt checked --json | grep '"tenant":"red"'; is 'person 1' eval 'by cat a; by cat e'`,
+	"a review that was rejected": `land 'seq 30 > list'; by export --git r; r merge --ff-only branchyard
+		propose() { by export --git r; r merge --no-edit branchyard; review "$1" "sed -i s/^$2\$/run/ list; branchyard counter add n 1"; }
+		reject() { propose "$1" "$2"; r merge --no-ff --no-edit "run/$1"; r revert --no-edit -m 1 HEAD; commit "sed -i s/^$3\$/person/ list"; by import r; }
+		reject far 2 25; reject near 5 6; reject same 9 9
+		propose lost 12; commit 'sed -i s/^12$/person/ list'; r merge -X ours --no-edit run/lost; by import r; is 0 by counter get n
+		propose mended 15; r merge --no-edit run/mended; commit 'sed -i s/^run$/mended/ list'; by import r; is 1 by counter get n`,
+	"an unrelated repository": `git init -q long; (cd long; echo > gone; git add .; git commit -qm One); git clone -q long stale
+		(cd long; git mv gone kept; for n in $(seq 256); do git commit -q --allow-empty -m "$n"; done); by import long --prefix s
+		fails 'git fetch' by import stale --prefix s; by import r --prefix s; is 'a b kept' eval 'by ls s | xargs -n1 basename'`,
 	"a review whose files change nothing": `review fix 'echo > c; echo > d'; by apply fix; r switch run/fix; commit 'rm c'; fails already_done by import r
 		review same 'rm a; branchyard counter add n 1'; land 'rm a'; by import r --rev run/same; is 1 by counter get n
 		review no 'rm b; branchyard counter add n 1'; r switch run/no; r revert --no-edit HEAD; by import r; is 1 by counter get n`,

@@ -67,8 +67,8 @@ func uncheckable(why string) error {
 func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.ImportHeader, source *upload, reviews *reviewed) (*readAhead, error) {
 	early := &readAhead{rules: source.rules, base: header.Base, fileReads: header.FileReads}
 	rules, err := policy.Parse(who.roster.config.Policy)
-	required := hasRequiredCheck(source.rules) || reviews.applies != ""
-	if err != nil || !required && !rules.HasChecks() || len(header.Conflicts) > 0 || reviews.refusal != nil {
+	required := func() bool { return hasRequiredCheck(source.rules) || reviews.applies != "" }
+	if err != nil || !required() && !rules.HasChecks() || len(header.Conflicts) > 0 || reviews.refusal != nil {
 		return early, err
 	}
 	base, err := g.viewAt(ctx, header.Base)
@@ -89,6 +89,9 @@ func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.Import
 			discard(files)
 			return early, err
 		}
+		if err := reviews.confine(early.mutations); err != nil {
+			return early, err
+		}
 		source.allAhead = last
 		if len(early.unexpected) > 0 || early.bytes > checkedImportBytes || len(early.mutations) > limits.CommitPaths {
 			if reviews.applies != "" {
@@ -97,7 +100,7 @@ func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.Import
 			return early, nil
 		}
 	}
-	early.needsCheck = required || slices.ContainsFunc(early.mutations, func(m *pb.Mutation) bool { return checkFor(m.Key, rules, source.rules) != "" })
+	early.needsCheck = required() || slices.ContainsFunc(early.mutations, func(m *pb.Mutation) bool { return checkFor(m.Key, rules, source.rules) != "" })
 	return early, nil
 }
 

@@ -22,6 +22,7 @@ import (
 //
 // An import of a run's review branch lands its kept changes as an apply would. It claims the same markers, brings the
 // effects that git cannot hold, and if it is the operator's, lands as the run's tenant and under that tenant's check.
+// It does that only if it changes no file but those of that tenant's reviews, since the commit is then the tenant's to answer for.
 // Where it cannot do all that, or cannot tell whether the run has landed, it is refused.
 
 // A review is a run whose kept changes an import brings.
@@ -29,7 +30,8 @@ type review struct {
 	receipt *api.Receipt
 	markers []string
 	// kept has none of the changes to files.
-	kept *pb.Kept
+	kept  *pb.Kept
+	paths []string
 }
 
 func (r review) hasEffects() bool { return len(r.kept.Mutations)+len(r.kept.Dropped) > 0 }
@@ -42,6 +44,10 @@ type reviewed struct {
 	applies      string
 	effects      []*pb.Mutation
 	ownMailboxes []string
+	// paths has the only files that the import may change as that apply, or is nil if it may change any.
+	paths map[string]bool
+	// isOptional says that nothing but the commit's tenant depends on that apply.
+	isOptional bool
 	// refusal is how the import's run ends.
 	refusal error
 }
@@ -75,8 +81,12 @@ func (g *gateway) reviewedIn(ctx context.Context, who *caller, header *api.Impor
 	}
 	taken, tenant := &reviewed{markers: map[string]string{}}, rules.Tenant.Name
 	if rules.Operator {
-		if lead := leadingReview(all, who); lead != nil {
-			taken.applies, tenant = lead.Id, lead.Tenant
+		lead, isNeeded := leadingReview(all, who)
+		if isNeeded || lead != nil && !strings.Contains(header.Message, "\n"+access.OtherCommitsTrailer) {
+			if !isNeeded || lead.Tenant != tenant {
+				taken.paths = pathsOf(all, lead.Tenant)
+			}
+			taken.applies, taken.isOptional, tenant = lead.Id, !isNeeded, lead.Tenant
 		}
 	}
 	for _, r := range all {
@@ -108,14 +118,38 @@ func needsTenantsCheck(r review, who *caller) bool {
 }
 
 // leadingReview returns the run as whose tenant the operator's import lands: one that needs it, or else one of the only tenant.
-func leadingReview(all []review, who *caller) *api.Receipt {
+func leadingReview(all []review, who *caller) (lead *api.Receipt, isNeeded bool) {
 	all = slices.DeleteFunc(slices.Clone(all), func(r review) bool { return r.receipt.Operators })
 	if at := slices.IndexFunc(all, func(r review) bool { return r.hasEffects() || needsTenantsCheck(r, who) }); at >= 0 {
-		return all[at].receipt
+		return all[at].receipt, true
 	} else if len(all) == 0 || slices.ContainsFunc(all, func(r review) bool { return r.receipt.Tenant != all[0].receipt.Tenant }) {
+		return nil, false
+	}
+	return all[0].receipt, false
+}
+
+// pathsOf returns the files that a tenant's reviews change.
+func pathsOf(all []review, tenant string) map[string]bool {
+	paths := map[string]bool{}
+	for _, r := range all {
+		for _, path := range r.paths {
+			paths[path] = paths[path] || r.receipt.Tenant == tenant
+		}
+	}
+	return paths
+}
+
+// confine keeps changes that are not a review's from landing as its tenant's. The import is then its caller's own, or refused.
+func (r *reviewed) confine(changes []*pb.Mutation) error {
+	at := slices.IndexFunc(changes, func(m *pb.Mutation) bool { return r.paths != nil && !r.paths[m.Key] })
+	if at < 0 {
+		return nil
+	} else if r.isOptional {
+		r.applies, r.paths = "", nil
 		return nil
 	}
-	return all[0].receipt
+	return invalid("the revision has the review of run %q, which must land as its tenant's, and also changes %q, which that run did not: "+
+		"import it in steps with --rev, so that the review's commit comes by itself", r.applies, changes[at].Key)
 }
 
 // findReview returns nil for a run that no apply could land, and for one that had landed in the export under the import.
@@ -141,7 +175,7 @@ func (g *gateway) findReview(ctx context.Context, who *caller, run string, ended
 		return nil, nil
 	}
 	r := &review{receipt: receipt, markers: []string{access.AppliedMarker(end.Serial)}}
-	if r.kept, err = g.keptEffects(ctx, who, end); err != nil {
+	if r.kept, r.paths, err = g.keptEffects(ctx, who, end); err != nil {
 		return nil, err
 	} else if r.kept.Family != "" {
 		r.markers = append(r.markers, access.FamilyMarker(r.kept.Family))
@@ -160,21 +194,32 @@ func (g *gateway) findReview(ctx context.Context, who *caller, run string, ended
 	return r, nil
 }
 
-// keptEffects returns a run's kept changes, without those to files and to an imported history.
-func (g *gateway) keptEffects(ctx context.Context, who *caller, end *pb.End) (*pb.Kept, error) {
+// keptEffects returns a run's kept changes, without those to files and to an imported history, and the paths of those files.
+func (g *gateway) keptEffects(ctx context.Context, who *caller, end *pb.End) (effects *pb.Kept, paths []string, err error) {
 	if err := makeRoom(ctx, end.KeptChanges.Size); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return patiently(ctx, func(ctx context.Context) (*pb.Kept, error) {
+	effects, err = patiently(ctx, func(ctx context.Context) (*pb.Kept, error) {
 		var kept pb.Kept
 		data, err := g.stores.RunBody(ctx, who.tenant, end.Receipt.Id, end.KeptChanges)
 		err = cmp.Or(err, kept.UnmarshalVTUnsafe(pb.KeptMessage(data)))
+		for _, m := range kept.Mutations {
+			if m.Op <= pb.Mutation_DELETE_FILE {
+				paths = append(paths, strings.Clone(m.Key))
+			}
+		}
+		for _, dropped := range kept.Dropped {
+			if dropped.Before != nil {
+				paths = append(paths, strings.Clone(dropped.Name))
+			}
+		}
 		kept.Mutations = slices.DeleteFunc(kept.Mutations, func(m *pb.Mutation) bool {
 			return m.Op <= pb.Mutation_DELETE_FILE || strings.HasPrefix(m.Key, access.GitHistory)
 		})
 		kept.Dropped = slices.DeleteFunc(kept.Dropped, func(dropped *pb.Dropped) bool { return dropped.Before != nil })
 		return kept.CloneVT(), err
 	})
+	return effects, paths, err
 }
 
 // checkEffectsFit refuses a run whose context keys have changed between its fork and the import's base. The worker goes on from there.

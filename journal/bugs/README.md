@@ -1103,3 +1103,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
 | [An image's settings file leads to the shared cache (open)](image-settings-lead-to-the-shared-cache.md) | images | open |
 | [Files that a run was handed fill the disk (open)](handed-files-fill-the-disk.md) | workers | open |
+| [People's commits landed as a review's tenant](peoples-commits-land-as-the-reviews-tenant.md) | imports | fixed |
+| [A rejected review sent its messages](rejected-review-sends-its-messages.md) | imports | fixed |
+| [A second repository was refused](second-repository-is-refused.md) | imports | fixed |

@@ -275,6 +275,11 @@ func (i *importer) newNote(bases []string) (n note, err error) {
 		return n, err
 	}
 	n.Commits, err = i.repo.revList(i.revision, bases, fmt.Sprint("--max-count=", notedCommits))
+	if len(n.Commits) == notedCommits && len(i.shallow) == 0 {
+		if n.Roots, err = i.repo.revList(i.revision, nil, "--max-parents=0"); len(n.Roots) >= notedCommits {
+			n.Roots = nil
+		}
+	}
 	if earlier, noted := i.notes[i.revision]; noted {
 		n.Repeat = earlier.Repeat + 1
 	}

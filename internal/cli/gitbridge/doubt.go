@@ -64,11 +64,17 @@ func (i *importer) firstCut(tips, bases []string) (string, error) {
 }
 
 // checkUnlisted refuses bases that may be too old: an import has since brought more commits than its note lists,
-// and this clone has none of those that it does list, so any of its own may be among the rest.
+// and this clone has none of those that it does list, so any of its own may be among the rest. A whole clone that has
+// none of that revision's roots shares no commit with it.
 func (i *importer) checkUnlisted(bases []string) error {
 	for _, revision := range slices.Sorted(maps.Keys(i.whole)) {
 		n := i.notes[revision]
 		if n.listsAll() {
+			continue
+		}
+		if roots, err := i.repo.present(n.Roots...); err != nil {
+			return err
+		} else if len(n.Roots) > 0 && len(roots)+len(i.shallow) == 0 {
 			continue
 		}
 		listed, err := i.repo.present(n.Commits...)
@@ -81,7 +87,8 @@ func (i *importer) checkUnlisted(bases []string) error {
 		if err != nil {
 			return err
 		} else if doubtful {
-			return inDoubt("the repository in %s lacks revision %.12s, which the workspace has: run git fetch, or name this revision's base with --base", i.repo.dir, revision)
+			return inDoubt("the repository in %s lacks revision %.12s, which the workspace has: run git fetch for the repository that it came from, "+
+				"or name this revision's base with --base", i.repo.dir, revision)
 		}
 	}
 	return nil

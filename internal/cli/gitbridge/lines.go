@@ -77,6 +77,17 @@ func (r repository) changesOf(commit string) (map[string]pathChange, error) {
 	return changes, err
 }
 
+// entryAt returns what a commit has at a path, or nothing if that is a directory.
+func (r repository) entryAt(commit, path string) (entry, error) {
+	listing, err := r.run("ls-tree", "-z", "--full-tree", commit, "--", path)
+	f := strings.Fields(listing)
+	if len(f) < 3 || f[1] == "tree" {
+		return entry{}, err
+	}
+	mode, _ := strconv.ParseUint(f[0], 8, 32) // git wrote it
+	return entry{uint32(mode), f[2]}, err
+}
+
 // brings reports whether a planned change has any part of another, which the workspace lacks. In doubt it says yes,
 // unless that part conflicts with the workspace, and the plan has something new in its place.
 func (o *objects) brings(planned, other pathChange) (bool, error) {

@@ -16,7 +16,7 @@ import (
 const describedCommits, describedBytes, subjectBytes = 64, limits.MessageText / 2, 256
 
 // ownTrailer matches those that exports and imports write. A copy of one would speak for a commit that it is not about.
-var ownTrailer = lazy.Regexp(`(?m)^[ *]*(Branchyard-(Tenant|Run|Cluster|Version|Hash|View|Prefix|History)|Merged-With|Reviewed-Run|Accepted-Lost-Runs|Git-Author|Git-Commit): .*\n?`)
+var ownTrailer = lazy.Regexp(`(?m)^[ *]*(Branchyard-(Tenant|Run|Cluster|Version|Hash|View|Prefix|History)|Merged-With|Reviewed-Run|Other-Commits|Accepted-Lost-Runs|Git-Author|Git-Commit): .*\n?`)
 
 // message describes the import, as a check and the log then show it.
 func (i *importer) message(bases []string, p *plan) (string, error) {

@@ -28,6 +28,8 @@ type note struct {
 	Commits []string `json:"commits,omitempty"`
 	// Cut says that the revision came from a shallow clone, which could not list its older commits.
 	Cut bool `json:"cut,omitempty"`
+	// Roots are all the commits with no parent in the revision's history, if Commits is full and they are known and fewer.
+	Roots []string `json:"roots,omitempty"`
 	// Picked says that the workspace lacked the base, which Needs then names.
 	Picked bool `json:"picked,omitempty"`
 	// Export is the newest export that the revision descends from.

@@ -1,6 +1,7 @@
 package gitbridge
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -17,6 +18,7 @@ var committerTime = regexp.MustCompile(`(?m)^committer .*> (\d+) `)
 // reviewedTrailers names the runs whose review commits a plan lands, so that their changes land once and whole.
 func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 	var trailers strings.Builder
+	reviews := map[string]bool{}
 	err := i.eachMention(bases, runTrailer, func(c *mentioner, m mention) error {
 		committed := committerTime.FindSubmatch(c.raw)
 		if !m.isReview() || !c.isCopy || committed == nil {
@@ -25,9 +27,17 @@ func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 		landedBy, stands, err := i.judgeReview(c, p)
 		if when, _ := strconv.ParseInt(string(committed[1]), 10, 64); stands { // too large a number gives the largest
 			fmt.Fprintf(&trailers, access.ReviewedTrailer, m.run, when, landedBy)
+			reviews[c.id] = true
 		}
 		return err
 	})
+	if len(reviews) == 0 || err != nil {
+		return "", err
+	}
+	commits, err := i.repo.revList(i.revision, bases, "--no-merges")
+	if len(commits) > len(reviews) {
+		trailers.WriteString(access.OtherCommitsTrailer)
+	}
 	return trailers.String(), err
 }
 
@@ -38,13 +48,21 @@ func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 // know them for copies. It brings back what the workspace has since taken back, and keeps what the reviewer has.
 func (i *importer) judgeReview(c *mentioner, p *plan) (landedBy uint64, stands bool, err error) {
 	changes, err := c.changes()
+	for path, change := range changes {
+		if stands, err = i.keeps(c.id, path, change, p.theirs[path]); err != nil {
+			return 0, false, err
+		} else if stands {
+			break
+		}
+	}
 	landedBy = access.NoReviewedFiles
 	for path, change := range changes {
 		theirs, again := p.theirs[path], false
 		after, isPlanned := p.after[path]
-		if stands = stands || isPlanned || theirs != change.before; isPlanned {
-			landedBy = i.exportVersion
-			again, err = i.objects.brings(p.changeOf(path), change)
+		if isPlanned {
+			if landedBy = i.exportVersion; stands {
+				again, err = i.objects.brings(p.changeOf(path), change)
+			}
 		} else if after = theirs; i.rules.CanRead(i.full(path)) {
 			after, err = i.ours(path, change.after, theirs)
 		}
@@ -56,4 +74,40 @@ func (i *importer) judgeReview(c *mentioner, p *plan) (landedBy uint64, stands b
 		}
 	}
 	return landedBy, stands, err
+}
+
+// keeps reports whether the revision's entry at a path has any of a review's change, so that git's revert would alter it.
+// If those lines have been rewritten since, the newest commit that can tell says whether they were the review's by then.
+func (i *importer) keeps(review, path string, change pathChange, theirs entry) (bool, error) {
+	revert := func(e entry) (entry, error) { return i.objects.mergeAsGit(change.after, e, change.before, false) }
+	if reverted, err := revert(theirs); reverted != disputed || err != nil {
+		return reverted != theirs, err
+	}
+	later, err := i.repo.revList(i.revision, []string{review}, "--topo-order", "--ancestry-path", "--full-history", "--", path)
+	for _, commit := range later {
+		then, err := i.repo.entryAt(commit, path)
+		if err != nil {
+			return false, err
+		}
+		if reverted, err := revert(then); reverted != disputed || err != nil {
+			return reverted != then, err
+		}
+		if refused, err := i.tookOtherSide(commit, review, path, then); refused || err != nil {
+			return false, err
+		}
+	}
+	return true, err
+}
+
+// tookOtherSide reports whether a commit has its entry at a path from a parent that lacks a review.
+func (i *importer) tookOtherSide(commit, review, path string, taken entry) (bool, error) {
+	parents, err := i.repo.parents(commit)
+	for _, parent := range parents {
+		has, hasErr := i.repo.isAncestor(review, parent)
+		side, err := i.repo.entryAt(parent, path)
+		if err = errors.Join(hasErr, err); err != nil || !has && side == taken {
+			return err == nil, err
+		}
+	}
+	return false, err
 }

@@ -20,6 +20,9 @@ const ReviewedTrailer = "Reviewed-Run: %q %d %d\n"
 // NoReviewedFiles stands for that version if the import changes none of the run's files.
 const NoReviewedFiles uint64 = math.MaxUint64
 
+// OtherCommitsTrailer says that an import with reviews also brings commits that are none.
+const OtherCommitsTrailer = "Other-Commits: yes\n"
+
 // AcceptedLostRunsTrailer says that an import with reviews is to land even if the cluster has forgotten such a run.
 const AcceptedLostRunsTrailer = "Accepted-Lost-Runs: yes\n"
 
