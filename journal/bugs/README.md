@@ -1106,3 +1106,10 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [People's commits landed as a review's tenant](peoples-commits-land-as-the-reviews-tenant.md) | imports | fixed |
 | [A rejected review sent its messages](rejected-review-sends-its-messages.md) | imports | fixed |
 | [A second repository was refused](second-repository-is-refused.md) | imports | fixed |
+| [A gate copies the base back over the change (open)](gate-copies-the-base-back.md) | checks | open |
+| [A kept set-up outlives a linked tool (open)](kept-step-outlives-a-linked-tool.md) | checks | open |
+| [A pick of a reverted run is dropped (open)](picking-a-reverted-run-again-is-dropped.md) | imports | open |
+| [A renamed review lands by half, and twice (open)](renamed-review-lands-by-half-and-twice.md) | imports | open |
+| [A mirror skips a review's check (open)](mirror-skips-a-reviews-check.md) | imports | open |
+| [Purging a secret stops the mirror for good (open)](purging-a-secret-stops-the-mirror-for-good.md) | imports | open |
+| [Notes of 0.6 still drop commits (open)](released-notes-still-drop-commits.md) | imports | open |
