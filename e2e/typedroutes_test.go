@@ -46,7 +46,8 @@ func TestTypedEditsMergeAlikeOnEveryRoute(t *testing.T) {
 			case "apply":
 				land = []string{"apply", b.id}
 			}
-			if land[0] != "branch" {
+			// A snapshot's branch stays open, so that the sequencer remembers which lines have changed since.
+			if land[0] == "apply" {
 				c.ok("branch", "close", b.id)
 			}
 			c.sh(story.rival)

@@ -79,7 +79,5 @@ func (g *gateway) Verify(ctx context.Context, _ *api.Empty) (*api.VerifyReport, 
 		return report, nil
 	}
 	defer g.pinForVerify(who, who.position.GetHorizon())()
-	return withinMemory(ctx, func(ctx context.Context) (*api.VerifyReport, error) {
-		return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)
-	})
+	return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)
 }

@@ -112,12 +112,9 @@ func (v *verifier) verify(e *export) error {
 		return fmt.Errorf("%w with the same --prefix", foreign)
 	}
 	// A copy on top of other commits may have the right tree, but the workspace does not have those commits.
-	// One on top of a later version is a new change, which happens to lead back to that tree.
 	if e.rewritten && e.parent != "" {
 		raw, _, err := v.objects.find(e.parent)
-		parent := parseClaim(e.parent, raw)
-		isLater := parent.cluster == e.cluster && parent.history == e.history && parent.version > e.version
-		if err != nil || parent.version == 0 || parent.rewritten || isLater {
+		if parent := parseClaim(e.parent, raw); err != nil || parent.version == 0 || parent.rewritten {
 			return cmp.Or(err, foreign)
 		}
 	}
@@ -268,10 +265,9 @@ func (v *verifier) compare(e *export, path string, file *api.Entry, blob []byte,
 
 // exportsUnder returns the states of the workspace that a revision descends from, newest first, less those that others descend from.
 // There are several if several branches were exported to.
-// isImported reports whether a commit lies under a base that needs no export to prove it.
-func (v *verifier) exportsUnder(revision string, isImported func(string) (bool, error)) (exports []*export, err error) {
+func (v *verifier) exportsUnder(revision string) (exports []*export, err error) {
 	for found := []string(nil); ; {
-		e, err := v.firstExport(revision, found, isImported)
+		e, err := v.firstExport(revision, found)
 		if err != nil || e == nil {
 			return exports, err
 		}
@@ -284,7 +280,7 @@ func (v *verifier) exportsUnder(revision string, isImported func(string) (bool, 
 }
 
 // firstExport looks through a revision's history, children first.
-func (v *verifier) firstExport(revision string, excluded []string, isImported func(string) (bool, error)) (*export, error) {
+func (v *verifier) firstExport(revision string, excluded []string) (*export, error) {
 	for skip, count := 0, 16; ; skip, count = skip+count, count*8 {
 		ids, err := v.objects.repo.revList(revision, excluded, "--topo-order", "--basic-regexp", "--grep=^"+hashTrailer, fmt.Sprint("--skip=", skip), fmt.Sprint("--max-count=", count))
 		if err != nil {
@@ -297,9 +293,7 @@ func (v *verifier) firstExport(revision string, excluded []string, isImported fu
 			}
 			// Passing over what may be a true export would make an older one the base, and undo what lies between.
 			if errors.Is(err, errOtherFiles) && !e.rewritten {
-				if imported, failed := isImported(id); !imported {
-					return nil, cmp.Or(failed, inDoubt("%w; import the revision with --base, to name the last commit that the workspace has", err))
-				}
+				return nil, inDoubt("%w; name the revision's base with --base", err)
 			}
 			if !errors.Is(err, errForeign) {
 				return e, err
