@@ -20,3 +20,17 @@ Writing the missing files after git had run passed every known case. But the dam
 ## Cost
 
 A command without a sparse checkout takes time by the size of the tree. On a busy machine, `git checkout` went from about 100 to 190 ms with 10,000 files, and from 241 to 1,063 ms with 100,000. A worker's first took 4.6 s there, against 0.6.
+
+Storing the sparse form afterwards, and keeping it for commands that cannot leave `HEAD`, won part of that back. Each figure is one sample in ms, on a busy machine, with small files and a warm worker. The last column is a cold worker's first run, and that worker peaked at 5 GB.
+
+| | 100,000 files, before | after | 2,000,000 files, after |
+| --- | --- | --- | --- |
+| `status`, after a checkout | 305 | 63 | 283 |
+| `commit`, after a checkout | 292 | 88 | 186 |
+| `checkout -b` | 1,395 | 191 | 942 |
+| `stash` | 3,144 | 325 | 1,125 |
+| `reset --hard` | 1,161 | 71 | 350 |
+| `checkout main` | 717 | 832 | 56,627 |
+| `merge` | 1,838 | 1,573 | 59,442 |
+
+`TestRandomGitStoriesLandAsInAClone` crosses these commands with rivals, refreshes, moves and restores. Give it `-git-sequences N` after any change here.
