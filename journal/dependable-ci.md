@@ -14,3 +14,8 @@ Five cases with little margin moved to the quiet lane: three in which a step has
 No test was dropped, no limit changed, and nothing is retried.
 
 The packages' tests run first by themselves, and the README's command then finds them in Go's cache. That keeps the end-to-end tests apart without a second definition of what the tests are.
+
+## The first whole run
+
+It took 37 min 46 s from a fresh clone, with other work on eight of the 32 cores. One case of 1,175 failed, and not by chance: `ledger/refresh-is-answered-by-a-deposed-leader` replaced a file from a new folder, which now needs `--overwrite`.
+Two more had failed once in a run of the stores' cases on a crowded machine. [One was too slow to set up](bugs/trimming-case-is-too-slow-when-busy.md). [The other](bugs/restored-queue-failed-once.md) is not traced.
