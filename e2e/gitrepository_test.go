@@ -97,10 +97,13 @@ func TestGitMovesWithARefresh(t *testing.T) {
 func TestAResetAfterARefreshKeepsOthersCommits(t *testing.T) {
 	c := upSmall(t)
 	c.deepClone()
-	for target, work := range map[string]string{
+	works := map[string]string{
 		"HEAD":   "git commit -qa --amend -m Amended",
 		"backup": "git commit -qam Mine; git tag backup; git tag -am Note annotated; git tag file HEAD:d/f",
-	} {
+	}
+	// The last amends a commit whose own change is next to the rival's.
+	for _, target := range []string{"HEAD", "backup", "HEAD"} {
+		work := works[target]
 		id := strings.TrimSpace(c.ok("branch", "open"))
 		c.ok("branch", "exec", id, "--", "sh", "-ec", "echo mine >> d/f; "+work)
 		c.sh("echo " + target + " >> z/f")

@@ -19,3 +19,5 @@ The packages' tests run first by themselves, and the README's command then finds
 
 It took 37 min 46 s from a fresh clone, with other work on eight of the 32 cores. One case of 1,175 failed, and not by chance: `ledger/refresh-is-answered-by-a-deposed-leader` replaced a file from a new folder, which now needs `--overwrite`.
 Two more had failed once in a run of the stores' cases on a crowded machine. [One was too slow to set up](bugs/trimming-case-is-too-slow-when-busy.md). [The other](bugs/restored-queue-failed-once.md) is not traced.
+
+The second whole run had the machine to itself, and met [a real fault](bugs/amended-commit-is-said-to-lose-a-change.md) that depends on the order in which a test ranges over a map.

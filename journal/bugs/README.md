@@ -1113,3 +1113,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A mirror skips a review's check (open)](mirror-skips-a-reviews-check.md) | imports | open |
 | [Purging a secret stops the mirror for good (open)](purging-a-secret-stops-the-mirror-for-good.md) | imports | open |
 | [Notes of 0.6 still drop commits (open)](released-notes-still-drop-commits.md) | imports | open |
+| [An amended commit was said to lose a change](amended-commit-is-said-to-lose-a-change.md) | git | fixed |
