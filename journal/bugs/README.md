@@ -1114,3 +1114,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Purging a secret stops the mirror for good (open)](purging-a-secret-stops-the-mirror-for-good.md) | imports | open |
 | [Notes of 0.6 still drop commits (open)](released-notes-still-drop-commits.md) | imports | open |
 | [An amended commit was said to lose a change](amended-commit-is-said-to-lose-a-change.md) | git | fixed |
+| [A check made ahead spent a good run's read quota](check-ahead-spends-the-read-quota.md) | checks | fixed |
+| [A kept set-up's chmod made a stale output current](kept-chmod-makes-a-stale-output-current.md) | checks | fixed |
+| [A thread's lock split, and nobody was told](threads-lock-splits-untold.md) | branch | fixed |
+| [A restored snapshot stayed on an old commit](restored-snapshot-stays-on-an-old-commit.md) | operator | fixed |
