@@ -65,6 +65,16 @@ var proofCases = map[string]string{
 	"an unrelated repository": `git init -q long; (cd long; echo > gone; git add .; git commit -qm One); git clone -q long stale
 		(cd long; git mv gone kept; for n in $(seq 256); do git commit -q --allow-empty -m "$n"; done); by import long --prefix s
 		fails 'git fetch' by import stale --prefix s; by import r --prefix s; is 'a b kept' eval 'by ls s | xargs -n1 basename'`,
+	"a reverted run that is picked again": `land 'echo 1 > c'; by export --git r; r merge --ff-only branchyard; run=$(r rev-parse HEAD)
+		r revert --no-edit HEAD; by import r; by export --git r; r merge --ff-only branchyard
+		r cherry-pick "$run"; by import r; is 'a b c' by ls`,
+	"a renamed review": `review new 'seq 30 > seven; branchyard counter add n 1'; r merge --no-edit run/new; commit 'mv seven eight'; by import r
+		is 1 by counter get n; fails already by apply new; is 'a b eight' by ls
+		review old 'seq 50 90 > nine'; by apply old; r switch run/old; commit 'mv nine ten'; fails already_done by import r`,
+	"an export that was purged": `land 'echo s > secret; echo 1 > b'; by export --git r; r merge --ff-only branchyard
+		FILTER_BRANCH_SQUELCH_WARNING=1 r filter-branch --index-filter 'git rm -q --cached --ignore-unmatch secret' main
+		fails 'other files' by import r; land 'rm secret; echo 1 > c'; by import r --base HEAD^
+		commit 'echo 1 > a'; by import r; is 'a b c 1 1' eval 'by ls; by cat a; by cat b'`,
 	"a review whose files change nothing": `review fix 'echo > c; echo > d'; by apply fix; r switch run/fix; commit 'rm c'; fails already_done by import r
 		review same 'rm a; branchyard counter add n 1'; land 'rm a'; by import r --rev run/same; is 1 by counter get n
 		review no 'rm b; branchyard counter add n 1'; r switch run/no; r revert --no-edit HEAD; by import r; is 1 by counter get n`,

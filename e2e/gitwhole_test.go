@@ -102,3 +102,21 @@ func TestACloneStaysScratchBesideARivalsFile(t *testing.T) {
 	c.ok("branch", "commit", id)
 	c.prints("theirs\n", "ls", "dep")
 }
+
+func TestAListingInAnyCaseDependsOnlyOnWhatItMatches(t *testing.T) {
+	c := upSmall(t)
+	c.put("far/.Claude/settings", "1\n", "far/other", "1\n", "DOCS/a/index", "1\n")
+	const list = "test -e .git/index; git ls-files -- ':(icase)docs' ':(icase,glob)**/.claude/s*' > $BRANCHYARD_RUN; "
+	for _, test := range []struct {
+		id, rival, want string
+		attempts        uint32
+	}{
+		{"apart", "touch far/new", "DOCS/a/index\nfar/.Claude/settings\n", 1},
+		{"matched", "mkdir .claude; touch .claude/Second", ".claude/Second\nDOCS/a/index\nfar/.Claude/settings\n", 2},
+	} {
+		if receipt := c.race(test.id, list+awaitRival, test.rival); receipt.Attempts != test.attempts {
+			t.Errorf("after `%s`, got %v", test.rival, receipt)
+		}
+		c.prints(test.want, "cat", test.id)
+	}
+}

@@ -18,6 +18,7 @@ func TestACheckLandsItsOwnEditsAndNoOtherCommitsFiles(t *testing.T) {
 		"git checkout -qf origin/main", "git checkout -qf origin/main; echo built >> app; rm -f new", "git checkout origin/main -- app",
 		"git reset -q --hard HEAD~1", "git show HEAD~1:app > app", "git diff origin/main | git apply -R", "git checkout v1 -- older",
 		"git restore --source v1 rival", "git -c user.name=c -c user.email=c@c revert -n HEAD",
+		"git show origin/main:app > /tmp/base; cp /tmp/base app", "git worktree add -q /tmp/old v1; cp /tmp/old/older .",
 	} {
 		c.ok("tenant", "set", "default", "--required-check", gate)
 		if r := c.run("echo 2 >> app; touch new"); !strings.Contains(r.Detail, "as another commit has it") || r.Reason != api.ReasonCheckFailed || !r.ChangesKept {

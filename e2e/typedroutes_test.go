@@ -46,8 +46,7 @@ func TestTypedEditsMergeAlikeOnEveryRoute(t *testing.T) {
 			case "apply":
 				land = []string{"apply", b.id}
 			}
-			// A snapshot's branch stays open, so that the sequencer remembers which lines have changed since.
-			if land[0] == "apply" {
+			if land[0] != "branch" {
 				c.ok("branch", "close", b.id)
 			}
 			c.sh(story.rival)

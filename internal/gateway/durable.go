@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
@@ -43,7 +44,7 @@ const maxListedQueued = 1000
 
 // serveQueue schedules this gateway's tenants until stop ends.
 func (g *gateway) serveQueue(stop context.Context) {
-	g.queue = queue.New(stop, tasks.Runtime{}, queuePorts{g})
+	g.queue = queue.New(stop, tasks.Runtime{}, queuePorts{g}, cgroup.MemoryLimit())
 	queueCall.Handle(g.node.Server, func(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply, error) {
 		err := g.awaitConfig(call.ConfigEpoch)
 		var reply *pb.QueueReply

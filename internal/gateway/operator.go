@@ -79,5 +79,7 @@ func (g *gateway) Verify(ctx context.Context, _ *api.Empty) (*api.VerifyReport, 
 		return report, nil
 	}
 	defer g.pinForVerify(who, who.position.GetHorizon())()
-	return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)
+	return withinMemory(ctx, func(ctx context.Context) (*api.VerifyReport, error) {
+		return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)
+	})
 }

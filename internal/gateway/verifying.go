@@ -7,6 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/cluster/upgrade"
 	"github.com/branchyard/branchyard/internal/gateway/verify"
@@ -25,9 +27,25 @@ func (g *gateway) VerifySince(ctx context.Context, request *api.VerifySinceReque
 		return nil, err
 	}
 	defer g.pinForVerify(who, request.Version)()
-	report, err := verify.Since(ctx, g.stores, g.node.Peers, who.roster.config, request.Version, who.position.Head)
+	report, err := withinMemory(ctx, func(ctx context.Context) (*api.VerifyReport, error) {
+		return verify.Since(ctx, g.stores, g.node.Peers, who.roster.config, request.Version, who.position.Head)
+	})
 	if errors.Is(err, storeclient.ErrCollected) {
 		return nil, failure(connect.CodeOutOfRange, "version %d is no longer kept: verify everything, and then go on from the version that proves", request.Version)
+	}
+	return report, err
+}
+
+// withinMemory gives a verify up before its model, which grows with the workspace, gets the gateway killed.
+func withinMemory(ctx context.Context, run func(context.Context) (*api.VerifyReport, error)) (report *api.VerifyReport, err error) {
+	most := cgroup.MemoryLimit() / 5 * 3 // the collector begins to struggle at three quarters
+	err = goruntime.UnlessCrowded(ctx, most, func(ctx context.Context) (err error) {
+		report, err = run(ctx)
+		return err
+	})
+	if errors.Is(err, goruntime.ErrCrowded) {
+		return nil, failure(connect.CodeFailedPrecondition, "verifying takes this gateway past %d MiB, since it holds every name, merged file and waiting message: "+
+			"ask one with more memory, or use --since", most>>20)
 	}
 	return report, err
 }

@@ -111,10 +111,10 @@ func (s *server) describeRoom(heartbeat *pb.Heartbeat) {
 	}
 }
 
-// filledBy reports whether the disk would not be low without so many bytes.
-func (s *server) filledBy(bytes uint64) bool {
+// lacking returns how many bytes must go for the disk not to be low.
+func (s *server) lacking() (bytes uint64, known bool) {
 	usage, err := s.disk.GetDiskUsage(s.node.Dir)
-	return err == nil && usage.AvailBytes+bytes >= disk.Margin(usage)
+	return disk.Margin(usage) - min(usage.AvailBytes, disk.Margin(usage)), err == nil
 }
 
 // ifRoom returns write, made to fail unless there is room for the pieces.

@@ -91,8 +91,10 @@ func (s *stager) add(request *stageRequest, reply func(*pb.StageReply, error)) {
 	if earlier := request.EarlierBytes; earlier > 0 && len(request.Pieces) > 0 {
 		serial := request.Pieces[0].Serial
 		call.answer = func(staged *pb.StageReply, err error) {
-			if errors.Is(err, errDiskFull) && s.server.filledBy(earlier) {
-				err = s.blame.refuse(serial, earlier, time.Now())
+			if errors.Is(err, errDiskFull) {
+				if lacking, known := s.server.lacking(); known {
+					err = s.blame.refuse(serial, earlier, lacking, time.Now())
+				}
 			}
 			reply(staged, err)
 		}

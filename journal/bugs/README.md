@@ -964,7 +964,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [After a set-up, `/cache` is not quite the folder that the step left](setups-cache-is-no-plain-folder.md) | checks | fixed, but for times, and renames after a Go step |
 | [An import's unused reservation ended as `worker_lost`](unused-reservation-says-worker-lost.md) | git | fixed |
 | [A receipt suggests an `apply` that is refused](receipt-suggests-a-refused-apply.md) | workers | open |
-| [`submit` can exit 0 before a check that fails](submit-exits-0-before-a-failed-check.md) | checks | open |
+| [`submit` can exit 0 before a check that fails](submit-exits-0-before-a-failed-check.md) | checks | fixed |
 | [Copies that get stuck early stall the last stores](stuck-copies-stall-the-last-stores.md) | stores | open |
 | [A simulated store showed no progress while it copied history](simulated-copy-shows-no-progress.md) | simulation | fixed |
 | [A large revert did its whole pass five times](large-revert-repeats-its-pass.md) | reservations | fixed |
@@ -1100,6 +1100,24 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restored snapshot lost what git held](restored-snapshot-drops-a-work-trees-edit.md) | backups | fixed |
 | [A restored snapshot hid a changed source from `make`](restored-snapshot-hides-a-changed-source.md) | backups | fixed |
 | [A hook made a rebase write half of the files](hook-makes-a-rebase-write-half.md) | git | fixed |
+| [An older snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | upgrades | fixed |
+| [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
+| [A queue that was accepted killed every gateway](accepted-queue-kills-every-gateway.md) | limits | fixed |
+| [Finished campaigns filled a gateway](finished-campaigns-fill-the-gateway.md) | limits | fixed |
+| [`verify` killed its gateway](verify-kills-the-gateway.md) | limits | fixed |
+| [Past tenants used up a worker's files](past-tenants-use-up-a-workers-files.md) | limits | fixed |
+| [Small commits filled a store for good](small-commits-fill-a-store-for-good.md) | stores | fixed |
+| [Long paths stalled the stores](long-paths-stall-the-stores.md) | limits | fixed |
+| [Admission's cost grew with the square of the tenants](admission-is-quadratic-in-tenants.md) | limits | fixed |
+| [A gate that copied the base back undid the change](gate-copies-the-base-back.md) | checks | fixed, unless the check also edits the file |
+| [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
+| [Claude Code conflicted with every new file](claude-conflicts-with-every-new-file.md) | git | fixed |
+| [People's commits landed as a review's tenant](peoples-commits-land-as-the-reviews-tenant.md) | imports | fixed |
+| [A rejected review sent its messages](rejected-review-sends-its-messages.md) | imports | fixed |
+| [A second repository was refused](second-repository-is-refused.md) | imports | fixed |
+| [Picking a reverted run again was dropped](picking-a-reverted-run-again-is-dropped.md) | imports | fixed |
+| [A renamed review landed by half, and twice](renamed-review-lands-by-half-and-twice.md) | imports | fixed |
+| [Purging a secret stopped the mirror for good](purging-a-secret-stops-the-mirror-for-good.md) | imports | fixed |
 | [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
 | [An image's settings file leads to the shared cache (open)](image-settings-lead-to-the-shared-cache.md) | images | open |
 | [Files that a run was handed fill the disk (open)](handed-files-fill-the-disk.md) | workers | open |

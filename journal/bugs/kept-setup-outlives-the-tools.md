@@ -7,3 +7,5 @@
 - **Test.** `TestARootHasANewStateAfterAnyChange`.
 
 Comparing every file's time took 1.9 s for the 158,000 of one machine, for each check. Folders' times alone miss a file that is overwritten. Inotify misses a change that another machine makes over NFS.
+
+A second tester overwrote a tool through a hard link outside the root. Files that have several names are now watched themselves.

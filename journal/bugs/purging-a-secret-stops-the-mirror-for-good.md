@@ -1,6 +1,7 @@
-# Purging a secret stops the mirror for good (open)
+# Purging a secret stopped the mirror for good
 
-- **Found by.** A tester of the fixes to imports, a model that wrote none of the code.
-- **How it shows.** After `filter-branch`, every round fails, even once both sides are equal.
-- **Cause (read).** The filtered commit keeps trailers that no longer fit its tree, so no base is found.
-- **Test.** `faults/imports/purging-a-secret-stops-the-mirror-for-good.sh`, which is expected to fail.
+- **Who found it.** A tester of imports, a model that wrote none of the code.
+- **How it showed.** After `git filter-branch` had changed an exported commit, the mirror asked for `--base` for ever, even once the tip had been imported with it.
+- **Cause.** A commit with a version's trailers and other files always left the base in doubt.
+- **Fix.** It does not if the revision reaches it through one that was imported whole.
+- **Test.** "an export that was purged" in `TestImportsProveWhatTheyLand`.

@@ -14,7 +14,7 @@ type gauge struct {
 	fd   int
 }
 
-// read is readNumber. It asks for the file's path the first time.
+// read is readNumber. It asks for the file's path if that is not open.
 func (g *gauge) read(path func() string, key string) (number uint64, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -35,9 +35,10 @@ func (g *gauge) read(path func() string, key string) (number uint64, err error) 
 	return number, nil
 }
 
+// close gives the descriptor back until the next read.
 func (g *gauge) close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.fd = -1
 	g.file.Close() // it may never have been opened
+	g.file = nil
 }

@@ -24,6 +24,7 @@ type Sandbox struct {
 	isSpare     func() bool
 	evicted     atomic.Bool
 	confined    atomic.Bool
+	removed     atomic.Bool
 	// cpuSinceRead is HoldsMemory's.
 	cpuSinceRead time.Duration
 	// cpuAtSample is sampleRunnable's.
@@ -36,6 +37,7 @@ func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
 	if !t.tree.Enabled() {
 		return s, nil
 	}
+	t.usage.made.Add(1)
 	version, limit := t.tree.version, memoryBytes
 	err := errors.Join(
 		s.makeFolders(),
@@ -213,7 +215,12 @@ func (s *Sandbox) Remove() error {
 	if !s.tenant.tree.Enabled() {
 		return nil
 	}
-	return errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")), removeGroups(s.path(cpuacct, "")))
+	err := errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")), removeGroups(s.path(cpuacct, "")))
+	if err == nil && !s.removed.Swap(true) {
+		s.tenant.Ran()
+		s.tenant.usage.removed.Add(1)
+	}
+	return err
 }
 
 func (s *Sandbox) path(controller, file string) string {

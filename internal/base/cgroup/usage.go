@@ -38,6 +38,14 @@ type tenantUsage struct {
 	ran atomic.Bool
 	// charged was used outside its group.
 	charged atomic.Int64
+	// These count its sandboxes' groups.
+	made, removed atomic.Int64
+}
+
+// vacant reports whether all of the tenant's sandboxes have gone.
+func (u *tenantUsage) vacant() bool {
+	removed := u.removed.Load()
+	return removed > 0 && removed == u.made.Load()
 }
 
 // Usage returns the CPU that each tenant has used since the tree was made, live commands included.
@@ -92,7 +100,7 @@ func (t *Tree) refreshUsage(maxAge time.Duration) {
 	for _, tenant := range tenants {
 		if tenant.usage.ran.Swap(false) || time.Duration(tenant.usage.step.Load()) > unaccountedCPU {
 			unaccounted -= tenant.readUsage()
-		} else {
+		} else if !tenant.usage.vacant() {
 			unlikely = append(unlikely, tenant)
 		}
 	}
@@ -104,13 +112,17 @@ func (t *Tree) refreshUsage(maxAge time.Duration) {
 }
 
 // readUsage returns how far the tenant's time has moved. A group that cannot be read keeps its last.
+// Only a busy tenant's file stays open, so the cores bound how many do.
 func (t *Tenant) readUsage() time.Duration {
 	used, err := t.tree.readCPU(&t.usage.gauge, t.folder)
 	if err != nil {
+		t.usage.gauge.close()
 		return 0
 	}
 	step := int64(used) - t.usage.last.Swap(int64(used))
-	t.usage.step.Store(step)
+	if t.usage.step.Store(step); time.Duration(step) <= unaccountedCPU {
+		t.usage.gauge.close()
+	}
 	return time.Duration(step)
 }
 

@@ -48,3 +48,21 @@ func TestUsageIsNeverFarBehindAndLeavesSleepersUnread(t *testing.T) {
 		}
 	}
 }
+
+func TestTenantsThatHaveGoneKeepNoFileOpen(t *testing.T) {
+	top := t.TempDir()
+	tree := &Tree{version: &version2, tops: map[string]string{cpuacct: top}, tenants: map[string]*Tenant{}}
+	defer tree.Close()
+	for i := range 100 {
+		name := fmt.Sprint(i)
+		fakeGroups(t, top+"/"+name, map[string]string{"cpu.stat": "usage_usec 1000000\n"})
+		tree.tenants[name] = &Tenant{tree: tree, name: name, folder: name}
+		tree.tenants[name].Ran()
+		tree.Usage()
+	}
+	for name, used := range tree.Usage() {
+		if open := tree.tenants[name].usage.gauge.file != nil; open || used != time.Second {
+			t.Fatalf("tenant %s has used %v, and open is %v", name, used, open)
+		}
+	}
+}

@@ -33,7 +33,7 @@ type queuePorts struct {
 func (n *gatewayNode) startQueue() {
 	runtime, epoch := n.Runtime(), uint64(0)
 	ports := queuePorts{n, dispatch.Finder{Cluster: n}, runtime, map[string]*pb.Entry{}}
-	n.queue = queue.New(n.sim.queues.serving, runtime, ports)
+	n.queue = queue.New(n.sim.queues.serving, runtime, ports, 8<<30)
 	n.Spawn(n.queue.Serve)
 	n.Every(heartbeatInterval, func() {
 		if epoch != n.link.config.Epoch {

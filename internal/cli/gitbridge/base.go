@@ -57,7 +57,7 @@ func (a *ancestry) hasImported() bool { return len(a.notes)+len(a.parts) > 0 || 
 
 func (i *importer) findHeads() (heads []string, err error) {
 	revisions := maps.Clone(i.whole)
-	exports, err := newVerifier(i.workspace, i.objects).exportsUnder(i.revision)
+	exports, err := newVerifier(i.workspace, i.objects).exportsUnder(i.revision, i.isUnderImport)
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +95,12 @@ func (i *importer) findHeads() (heads []string, err error) {
 	}
 	standIns, err := i.repo.present(ids...)
 	return i.notes.withoutMirroredBases(slices.Concat(heads, found, standIns, aside)), err
+}
+
+// isUnderImport reports whether the revision reaches a commit through one that the workspace has imported whole.
+func (i *importer) isUnderImport(commit string) (bool, error) {
+	above, err := i.repo.revList(i.revision, []string{commit}, "--ancestry-path")
+	return i.whole[commit] || slices.ContainsFunc(above, func(id string) bool { return i.whole[id] }), err
 }
 
 // setAsideOtherExports removes the revisions that were built on an export which this one lacks, and notes them in aside.

@@ -112,9 +112,12 @@ func (v *verifier) verify(e *export) error {
 		return fmt.Errorf("%w with the same --prefix", foreign)
 	}
 	// A copy on top of other commits may have the right tree, but the workspace does not have those commits.
+	// One on top of a later version is a new change, which happens to lead back to that tree.
 	if e.rewritten && e.parent != "" {
 		raw, _, err := v.objects.find(e.parent)
-		if parent := parseClaim(e.parent, raw); err != nil || parent.version == 0 || parent.rewritten {
+		parent := parseClaim(e.parent, raw)
+		isLater := parent.cluster == e.cluster && parent.history == e.history && parent.version > e.version
+		if err != nil || parent.version == 0 || parent.rewritten || isLater {
 			return cmp.Or(err, foreign)
 		}
 	}
@@ -265,9 +268,10 @@ func (v *verifier) compare(e *export, path string, file *api.Entry, blob []byte,
 
 // exportsUnder returns the states of the workspace that a revision descends from, newest first, less those that others descend from.
 // There are several if several branches were exported to.
-func (v *verifier) exportsUnder(revision string) (exports []*export, err error) {
+// isImported reports whether a commit lies under a base that needs no export to prove it.
+func (v *verifier) exportsUnder(revision string, isImported func(string) (bool, error)) (exports []*export, err error) {
 	for found := []string(nil); ; {
-		e, err := v.firstExport(revision, found)
+		e, err := v.firstExport(revision, found, isImported)
 		if err != nil || e == nil {
 			return exports, err
 		}
@@ -280,7 +284,7 @@ func (v *verifier) exportsUnder(revision string) (exports []*export, err error) 
 }
 
 // firstExport looks through a revision's history, children first.
-func (v *verifier) firstExport(revision string, excluded []string) (*export, error) {
+func (v *verifier) firstExport(revision string, excluded []string, isImported func(string) (bool, error)) (*export, error) {
 	for skip, count := 0, 16; ; skip, count = skip+count, count*8 {
 		ids, err := v.objects.repo.revList(revision, excluded, "--topo-order", "--basic-regexp", "--grep=^"+hashTrailer, fmt.Sprint("--skip=", skip), fmt.Sprint("--max-count=", count))
 		if err != nil {
@@ -293,7 +297,9 @@ func (v *verifier) firstExport(revision string, excluded []string) (*export, err
 			}
 			// Passing over what may be a true export would make an older one the base, and undo what lies between.
 			if errors.Is(err, errOtherFiles) && !e.rewritten {
-				return nil, inDoubt("%w; name the revision's base with --base", err)
+				if imported, failed := isImported(id); !imported {
+					return nil, cmp.Or(failed, inDoubt("%w; import the revision with --base, to name the last commit that the workspace has", err))
+				}
 			}
 			if !errors.Is(err, errForeign) {
 				return e, err

@@ -24,6 +24,13 @@ func parseRenames(targets map[string]string, raw string) {
 	}
 }
 
+// addRenames is parseRenames for those between two commits.
+func (r repository) addRenames(targets map[string]string, from, to string) error {
+	raw, err := r.run(slices.Concat([]string{"diff-tree", "-r"}, findRenames, []string{from, to, "--"})...)
+	parseRenames(targets, raw)
+	return err
+}
+
 // renamedApart returns those of the paths gone from both sides that one side has renamed, and the other has not renamed likewise.
 func (i *importer) renamedApart(gone, bases []string, base, theirs tree, p *plan) (paths []string, err error) {
 	if len(gone) == 0 {
@@ -31,11 +38,9 @@ func (i *importer) renamedApart(gone, bases []string, base, theirs tree, p *plan
 	}
 	targets := map[string]string{}
 	for _, commit := range bases {
-		raw, err := i.repo.run(slices.Concat([]string{"diff-tree", "-r"}, findRenames, []string{commit, i.revision, "--"})...)
-		if err != nil {
+		if err := i.repo.addRenames(targets, commit, i.revision); err != nil {
 			return nil, err
 		}
-		parseRenames(targets, raw)
 	}
 	var deleted []string
 	for _, path := range gone {

@@ -3,7 +3,9 @@ package gitbridge
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -48,6 +50,9 @@ func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 // know them for copies. It brings back what the workspace has since taken back, and keeps what the reviewer has.
 func (i *importer) judgeReview(c *mentioner, p *plan) (landedBy uint64, stands bool, err error) {
 	changes, err := c.changes()
+	if err == nil {
+		changes, err = i.followRenames(c.id, changes, p.theirs)
+	}
 	for path, change := range changes {
 		if stands, err = i.keeps(c.id, path, change, p.theirs[path]); err != nil {
 			return 0, false, err
@@ -74,6 +79,23 @@ func (i *importer) judgeReview(c *mentioner, p *plan) (landedBy uint64, stands b
 		}
 	}
 	return landedBy, stands, err
+}
+
+// followRenames returns a review's changes by the paths that their files have in the revision.
+func (i *importer) followRenames(review string, changes map[string]pathChange, theirs tree) (map[string]pathChange, error) {
+	isGone := func(path string) bool { return changes[path].after.isBlob() && theirs[path] == entry{} }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), isGone) {
+		return changes, nil
+	}
+	targets, moved := map[string]string{}, maps.Clone(changes)
+	err := i.repo.addRenames(targets, review, i.revision)
+	for path, target := range targets {
+		if isGone(path) {
+			moved[target] = changes[path]
+			delete(moved, path)
+		}
+	}
+	return moved, err
 }
 
 // keeps reports whether the revision's entry at a path has any of a review's change, so that git's revert would alter it.

@@ -40,6 +40,7 @@ type memory struct {
 	short  bool // see SetShort
 	// waiting is what runs have said that they keep, and waitingRoom its bound. Zero means none.
 	waiting, waitingRoom int64
+	survey               survey
 }
 
 // A memoryAccount is about one tenant's sandboxes.
@@ -250,12 +251,15 @@ func (q *queue) nextCommand() uint64 {
 
 // latelyFreed reports whether some tenant's last sandbox held so much, and has just ended.
 func (c *Controller) latelyFreed(bytes float64) bool {
-	for _, l := range c.lines {
-		if l.memory.last >= bytes && c.ticks-l.memory.lastAt <= usualWait {
-			return true
+	return bytes <= recall(&c.memory.survey, &c.memory.survey.mostFreed, func() float64 {
+		most := -1.0
+		for _, l := range c.lines {
+			if c.ticks-l.memory.lastAt <= usualWait {
+				most = max(most, l.memory.last)
+			}
 		}
-	}
-	return false
+		return most
+	})
 }
 
 func (c *Controller) knowsSize(l *line) bool {
@@ -265,6 +269,10 @@ func (c *Controller) knowsSize(l *line) bool {
 // hasRoomForATrial reports whether a tenant of which nothing is known may start a sandbox. Such go one at a time, and
 // each is taken to be like the others of its kind, once there are several.
 func (c *Controller) hasRoomForATrial() bool {
+	return recall(&c.memory.survey, &c.memory.survey.trialFits, c.weighTrials)
+}
+
+func (c *Controller) weighTrials() bool {
 	var trials sizes
 	for _, l := range c.active {
 		if m := &l.memory; !c.knowsSize(l) && l.queues[sandboxes].placed == 1 {
@@ -281,6 +289,8 @@ func (c *Controller) hasRoomForATrial() bool {
 func (c *Controller) keepMemory() {
 	c.memory.kept = 0
 	oldest := math.MaxInt
+	c.memory.survey.begin()
+	defer c.memory.survey.end()
 	for _, l := range c.active {
 		if q := &l.queues[sandboxes]; q.placed == 0 && q.arrived() < oldest && !c.hasMemory(q) {
 			oldest, c.memory.kept = q.arrived(), c.claim(l, 1)

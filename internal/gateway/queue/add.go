@@ -114,7 +114,7 @@ func (t *scheduler) parse(c *campaign, file io.Reader, request *api.StartCampaig
 	}
 	// A campaign that was removed and is started again gives its runs new ids.
 	salt := t.tenant + "/" + strconv.FormatInt(c.Created(), 10)
-	return schedule.Parse(file, request.Name, salt, check)
+	return schedule.Parse(file, request.Name, salt, t.memory.forOneFile(), check)
 }
 
 // checkNotRehearsed refuses a line that should land, and that the campaign has as a dry run. That would stand for it.
@@ -272,9 +272,16 @@ func (t *scheduler) reserve(c *campaign, runs, links, batches int) error {
 // append adds batches to a campaign, under its editLock. None of them counts until the last commit, which has the
 // header.
 func (t *scheduler) append(c *campaign, batches []schedule.Batch, parallel *uint32) error {
-	runs, links := 0, 0
+	runs, links, size := 0, 0, int64(0)
 	for _, batch := range batches {
-		runs, links = runs+len(batch.Index.Ids), links+len(batch.Index.After)
+		runs, links, size = runs+len(batch.Index.Ids), links+len(batch.Index.After), size+schedule.BytesOf(batch.Index)
+	}
+	if runs > 0 {
+		release, err := t.reserveMemory(c, size)
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
 	if err := t.reserve(c, runs, links, len(batches)); err != nil {
 		return err

@@ -109,6 +109,16 @@ func (t *scheduler) retry(ctx context.Context, c *campaign, o order) error {
 		return err
 	}
 	defer release()
+	t.mutex.Lock()
+	reopens := t.openCampaign(c.Name()) != c && c.IsChangedBy(o.ControlCampaignRequest)
+	t.mutex.Unlock()
+	if reopens {
+		release, err := t.reserveMemory(c, 0)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	defer t.halt(c)() // or more runs might always have failed meanwhile
 	tries := schedule.Tries{}
 	for {

@@ -40,6 +40,9 @@ type Directory struct {
 	byHash   map[uint64]uint32 // to serials, which the collector need not follow
 	// others has the rest of the serials, for an id that a later campaign has repeated. Any of them may retry it.
 	others map[uint64][]uint32
+	// These add up the listings' bytes.
+	bytes    int64
+	byTenant map[string]int64
 }
 
 // A listing is what a Directory has of one campaign.
@@ -49,12 +52,14 @@ type listing struct {
 	serial  uint32
 	batches int
 	hashes  []uint64
+	bytes   int64 // that a scheduler needs for it
 }
 
 func newDirectory(runtime tasks.Runtime, storage Storage) *Directory {
 	return &Directory{
 		runtime: runtime, storage: storage, seed: maphash.MakeSeed(), syncing: newLock(runtime, 1), byPlace: map[Place]*listing{},
 		listings: map[uint32]*listing{}, byHash: map[uint64]uint32{}, others: map[uint64][]uint32{},
+		byTenant: map[string]int64{},
 	}
 }
 
@@ -234,9 +239,27 @@ func (d *Directory) add(l *listing, stored *pb.Entry) error {
 		}
 		l.hashes, d.byHash[hash] = append(l.hashes, hash), l.serial
 	}
+	if d.count(l, schedule.BytesOf(&index)); l.batches == 0 {
+		d.count(l, schedule.CampaignBytes)
+	}
 	d.listings[l.serial] = l
 	l.batches++
 	return nil
+}
+
+// count needs the mutex.
+func (d *Directory) count(l *listing, bytes int64) {
+	l.bytes, d.bytes = l.bytes+bytes, d.bytes+bytes
+	if d.byTenant[l.Tenant] += bytes; d.byTenant[l.Tenant] == 0 {
+		delete(d.byTenant, l.Tenant)
+	}
+}
+
+// listedBytes returns the memory that a tenant's open campaigns need, and all tenants'.
+func (d *Directory) listedBytes(tenant string) (own, all int64) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.byTenant[tenant], d.bytes
 }
 
 func (d *Directory) drop(l *listing) {
@@ -250,6 +273,7 @@ func (d *Directory) drop(l *listing) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.count(l, -l.bytes)
 	if delete(d.listings, l.serial); len(d.listings) == 0 {
 		d.byHash, d.others = map[uint64]uint32{}, map[uint64][]uint32{} // a map never shrinks
 	}

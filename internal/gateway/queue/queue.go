@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/cache"
 	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -21,8 +22,8 @@ const (
 	retryDelay = 250 * time.Millisecond
 	// pollInterval is how often a gateway looks for changes, in case it was not told of one.
 	pollInterval = 5 * time.Second
-	// largeJobs is how many large files or campaigns a gateway reads at once, since each may take a GiB.
-	largeJobs, largeFile, largeCampaign = 2, 256 << 10, 10_000
+	// A gateway reads only a few files or campaigns of these sizes at once.
+	largeFile, largeCampaign = 256 << 10, 10_000
 )
 
 // Cluster is the rest of the cluster, as one gateway sees it. An error is a Refused, a *connect.Error, or else passing.
@@ -97,17 +98,23 @@ type Service struct {
 	crew    interface{ Go(func()) }
 	large   lock
 	changed chan struct{}
+	memory  memory
+	specs   specCache
 
 	mutex      sync.Mutex
 	schedulers map[string]*scheduler
+	made       uint64
 }
 
 // New returns a service that schedules nothing until Serve is called, or after ctx has ended.
-func New(ctx context.Context, runtime tasks.Runtime, cluster Cluster) *Service {
+// It fits itself to a gateway with so many bytes of memory.
+func New(ctx context.Context, runtime tasks.Runtime, cluster Cluster, memoryBytes int64) *Service {
 	s := &Service{
 		Directory: newDirectory(runtime, cluster), ctx: ctx, cluster: cluster, schedulers: map[string]*scheduler{},
-		runtime: runtime, crew: runtime, large: newLock(runtime, largeJobs), changed: make(chan struct{}, 1),
+		runtime: runtime, crew: runtime, changed: make(chan struct{}, 1),
+		memory: memory{total: memoryBytes, reserved: map[string]int64{}},
 	}
+	s.large, s.specs.reads = newLock(runtime, s.memory.largeJobs()), cache.New[specsKey, *specsRead](s.memory.forSpecs())
 	if runtime.Simulator == nil {
 		s.crew = new(workpool.Crew)
 	}
@@ -172,6 +179,7 @@ func (s *Service) scheduler(tenant string) *scheduler {
 	if t := s.schedulers[tenant]; t != nil && t.ctx.Err() == nil {
 		return t
 	}
+	s.made++
 	t := newScheduler(s, tenant)
 	s.schedulers[tenant] = t
 	s.runtime.Go(func() {

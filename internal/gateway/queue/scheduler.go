@@ -7,20 +7,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/cache"
 	"github.com/branchyard/branchyard/internal/gateway/queue/follow"
 	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// specCacheBytes bounds the batches of specs that one scheduler keeps, which are never over 1 MiB each.
-const specCacheBytes = 64 << 20
-
 // A scheduler runs one tenant's queue. When it cannot be sure of what is stored, it stops, and another is loaded.
 type scheduler struct {
 	*Service
 	tenant    string
+	number    uint64 // among those that the service has made
 	ctx       context.Context
 	stop      context.CancelFunc
 	writer    *writer
@@ -41,7 +37,6 @@ type scheduler struct {
 	followers follow.Book
 	caughtUp  bool // it knows every run that is live, so it may start more
 	reserved  int  // of the quota, for runs that are being stored
-	specs     *cache.Cache[specsKey, *specsRead]
 	dispatcher
 }
 
@@ -71,7 +66,7 @@ func newScheduler(s *Service, tenant string) *scheduler {
 		loaded:       make(chan struct{}),
 		lastCheck:    lastCheck{lock: newLock(s.runtime, 1)},
 		editing:      map[string]*editLock{},
-		specs:        cache.New[specsKey, *specsRead](specCacheBytes),
+		number:       s.made,
 		tickWanted:   make(chan struct{}, 1),
 		saveWanted:   make(chan struct{}, 1),
 		verifyWanted: make(chan struct{}, 1),
@@ -224,68 +219,5 @@ func (t *scheduler) dropUnlisted(c *campaign) {
 	defer t.mutex.Unlock()
 	if t.openCampaign(c.Name()) != c {
 		c.cancel()
-	}
-}
-
-type specsKey struct {
-	campaign string
-	created  int64
-	batch    int
-}
-
-type specsRead struct {
-	done  chan struct{}
-	specs pb.QueueSpecs
-	err   error
-}
-
-// spec returns what a run asks for.
-func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
-	specs, err := t.specsOf(c, run)
-	if err != nil {
-		return nil, err
-	}
-	spec, err := schedule.Spec(specs, run)
-	if err != nil {
-		return nil, err
-	}
-	spec.Tenant = t.tenant
-	return spec, nil
-}
-
-// specsOf returns a run's batch. Runs of one batch share a read.
-func (t *scheduler) specsOf(c *campaign, run schedule.Run) (*pb.QueueSpecs, error) {
-	t.mutex.Lock()
-	key := specsKey{c.Name(), c.Created(), run.Batch}
-	read, _ := t.specs.Get(key)
-	first := read == nil
-	if first {
-		read = &specsRead{done: make(chan struct{})}
-		t.specs.Put(key, read, 0)
-	}
-	t.mutex.Unlock()
-	if first {
-		t.readSpecs(c.place, key, read)
-	}
-	if !t.runtime.Receive(t.ctx, read.done) {
-		return nil, errMoved
-	}
-	return &read.specs, read.err
-}
-
-func (t *scheduler) readSpecs(place Place, key specsKey, read *specsRead) {
-	const overhead = 1 << 10
-	entries, err := getNewest(t.ctx, ownStorage{t.cluster, t}, t.tenant, place.batchKey(key.batch, specsPart))
-	if err == nil {
-		err = decode(entries[0], &read.specs)
-	}
-	read.err = err
-	close(read.done)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err != nil {
-		t.specs.Put(key, nil, overhead)
-	} else {
-		t.specs.Put(key, read, int64(read.specs.SizeVT()+overhead))
 	}
 }

@@ -126,7 +126,7 @@ func (f *fakeCluster) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit,
 		f.held = hold.Version
 	}
 	for _, m := range commit.Mutations {
-		f.values[m.Key] = m.Value
+		f.values[m.Key] = bytes.Clone(m.Value)
 		if m.Op == pb.Mutation_DELETE_CONTEXT {
 			delete(f.values, m.Key)
 		}
@@ -203,7 +203,7 @@ func controlCall(name string, action api.ControlCampaignRequest_Action) *pb.Queu
 }
 
 func newService(ctx context.Context, cluster Cluster) *Service {
-	s := New(ctx, tasks.Runtime{}, cluster)
+	s := New(ctx, tasks.Runtime{}, cluster, 64<<20)
 	s.crew = new(sync.WaitGroup) // which keeps no idle goroutines
 	return s
 }

@@ -16,6 +16,9 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
+// stretchBytes is about how much of the history is held at once.
+const stretchBytes = 8 << 20
+
 // replay takes the model from the base to the head.
 func (m *model) replay(ctx context.Context) error {
 	var hasher hashchain.Hasher
@@ -54,16 +57,18 @@ func (m *model) stretches(ctx context.Context) iter.Seq2[[]*pb.End, error] {
 	return func(yield func([]*pb.End, error) bool) {
 		var ends []*pb.End
 		var mutations []*pb.Mutation
+		size := 0
 		for end, err := range m.stores.At(tenant, m.head).History(ctx, m.base, true) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if ends, mutations = append(ends, end), append(mutations, end.Commit.GetMutations()...); len(ends)+len(mutations) >= askedNames {
+			ends, mutations = append(ends, end), append(mutations, end.Commit.GetMutations()...)
+			if size += end.SizeVT(); len(ends)+len(mutations) >= askedNames || size >= stretchBytes {
 				if !yield(ends, m.recall(ctx, mutations)) {
 					return
 				}
-				ends, mutations = nil, nil
+				ends, mutations, size = nil, nil, 0
 			}
 		}
 		yield(ends, m.recall(ctx, mutations))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -48,7 +49,7 @@ func (b *Branch) judgeOldReads(head uint64, stale []*pb.Stale) ([]*pb.Stale, err
 			c.doubted[s.Key] = s
 		}
 	}
-	for _, compare := range []func() error{c.comparePaths, c.compareListings, c.skipSearches, c.compareValues} {
+	for _, compare := range []func() error{c.comparePaths, c.compareListings, c.skipSearches, c.compareEntriesSet, c.compareValues} {
 		if err := compare(); err != nil {
 			return nil, b.fail(err)
 		}
@@ -123,6 +124,35 @@ func (c oldReads) skipSearches() error {
 		delete(c.doubted, s.key)
 		if err := s.Skip(c.ctx, c.options.Searches, c.headVersion); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// compareEntriesSet settles the entries that typed calls have set, whose names are known, as `apply` would.
+func (c oldReads) compareEntriesSet() error {
+	for _, e := range c.entries {
+		typed := merge.Typed{Names: e.namesSet()}
+		if c.sameFile[e.path] || !e.wasFile() || !slices.ContainsFunc(typed.Names, func(name string) bool { return c.doubted[keys.Entry(e.path, name)] != nil }) {
+			continue
+		}
+		found, err := c.head.Lookup(c.ctx, []string{e.path}, true)
+		if err != nil {
+			return err
+		} else if found[0].Kind != pb.Entry_FILE || found[0].BaseVersion != e.base.BaseVersion || !c.space.fitsDraft(int64(e.base.Size+found[0].Size)) {
+			continue
+		}
+		base, errBase := c.readOrigin(c.originOf(e), 0, int(e.base.Size))
+		now, err := c.readOrigin(origin{c.head, e.path, found[0]}, 0, int(found[0].Size))
+		if err := cmp.Or(errBase, err); err != nil {
+			return err
+		}
+		holds, rule := false, c.guess(e.path).Rule
+		if err := c.parseIfItFits(merge.CostOf(rule, base, now), func() { holds = typed.HoldsIn(rule, base, now) }); err != nil {
+			return err
+		}
+		for _, name := range typed.Names {
+			c.settle(keys.Entry(e.path, name), holds, 0)
 		}
 	}
 	return nil

@@ -137,6 +137,26 @@ func TestAnOldSnapshotsEditsMerge(t *testing.T) {
 	}
 }
 
+func TestAnOldSnapshotHoldsOnlyTheLinesThatItSet(t *testing.T) {
+	for line, want := range map[int]string{0: "theirs\n2\n3\n4\n", 2: "one\n2\ntheirs\n4\n", 3: "1\n2\n3\ntheirs\n"} {
+		w := branchtest.New(t, map[string]string{"b/b": "1\n2\n3\n4\n"})
+		w.Configure(&pb.Config{Policy: someRules})
+		b, rival := w.Branch(branch.Options{}), w.Branch(branch.Options{})
+		must(t, errors.Join(b.SetLine("b/b", 0, "one"), b.SetLine("b/b", 3, "4"), rival.SetLine("b/b", line, "theirs")))
+		saved := save(t, b)
+		w.Commit(rival)
+
+		b = w.Branch(branch.Options{Resumes: true})
+		stale, err := b.Resume(saved, nil, forgetful{w})
+		if must(t, err); len(stale) == 0 {
+			w.Commit(b)
+		}
+		if got := w.Files()["b/b"]; got != want {
+			t.Errorf("after a rival set line %d, got %q", line, got)
+		}
+	}
+}
+
 func TestASnapshotCopiesOnlyWhatItMust(t *testing.T) {
 	large := strings.Repeat("x", 1<<20)
 	w := branchtest.New(t, map[string]string{".gitignore": "out/\n*.log\n", "renamed": large, "grown": large})

@@ -206,8 +206,8 @@ func TestARootHasANewStateAfterAnyChange(t *testing.T) {
 		}
 		return state
 	}
-	before := stateAfter("mkdir -p usr/bin tmp; echo 1 >usr/bin/tool")
-	for _, change := range []string{"echo 2 >usr/bin/tool", "chmod +x usr/bin/tool", "mkdir usr/lib", "ln -s a usr/lib/b", "mv usr/bin/tool usr", "rm usr/tool"} {
+	before := stateAfter("mkdir -p usr/bin tmp; echo 1 >usr/bin/tool; ln usr/bin/tool tmp/link")
+	for _, change := range []string{"echo 2 >usr/bin/tool", "echo 3 >tmp/link", "chmod +x usr/bin/tool", "mkdir usr/lib", "ln -s a usr/lib/b", "mv usr/bin/tool usr", "rm usr/tool"} {
 		if stateAfter("cat usr/*/* usr/tool >tmp/read 2>&1 || :") != before {
 			t.Errorf("before `%s`, reading changed the state", change)
 		}

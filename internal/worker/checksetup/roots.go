@@ -120,7 +120,7 @@ func (r *root) watch() (err error) {
 	}
 	for i := 0; err == nil && i < len(shown); i++ {
 		err = filepath.WalkDir(shown[i], func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && (entry.IsDir() || path == shown[i]) {
+			if err == nil && (entry.IsDir() || path == shown[i] || hasOtherNames(entry)) {
 				err = r.add(path)
 			}
 			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // nor can a sandbox list it
@@ -130,6 +130,12 @@ func (r *root) watch() (err error) {
 		})
 	}
 	return err
+}
+
+// hasOtherNames reports whether a file may be written by a name that no watched folder has.
+func hasOtherNames(entry fs.DirEntry) bool {
+	info, err := entry.Info()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink > 1
 }
 
 func (r *root) add(path string) error {

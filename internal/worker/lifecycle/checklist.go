@@ -165,11 +165,15 @@ func (s *session) checkTakenBack(c check) error {
 		return nil
 	}
 	taken, err := s.repository.TakenBack()
-	if len(taken) == 0 || err != nil {
+	copied, errCopied := s.repository.CopiedBack()
+	if copied != "" {
+		taken = append(taken, copied)
+	}
+	if err := errors.Join(err, errCopied); len(taken) == 0 || err != nil {
 		return err
 	}
 	const detail = "%s left %q as another commit has it. A check's changes land, and that could undo this run's or another's, so nothing was committed. " +
-		"End the check on the run's commit, as with `git checkout -`, or use `git worktree add`."
+		"End the check on the run's commit, as with `git checkout -` or `git checkout HEAD -- .`."
 	return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: 1, detail: fmt.Sprintf(detail, c.what, s.shown(taken[:1])[0])}
 }
 

@@ -18,13 +18,12 @@ type services struct {
 
 // serve starts the services, which the caller must stop.
 func (s *sandbox) serve(ctx context.Context, command *Command) *services {
-	handlers := []connectionHandler{func(ctx context.Context, fd int) { s.serveSocket(ctx, fd, command) }}
+	// The socket outlasts the processes, so that none which is about to be killed acts on a call that was cut short.
+	serveSocket := func(ctx context.Context, fd int) { s.serveSocket(ctx, fd, command) }
+	running := &services{listeners: []*listener{s.startListener(context.WithoutCancel(ctx), s.sockets[0], serveSocket)}}
 	if s.shape.proxy {
-		handlers = append(handlers, func(ctx context.Context, fd int) { serveProxy(ctx, fd, command) })
-	}
-	running := &services{}
-	for i, handle := range handlers {
-		running.listeners = append(running.listeners, s.startListener(ctx, s.sockets[i], handle))
+		serveProxy := func(ctx context.Context, fd int) { serveProxy(ctx, fd, command) }
+		running.listeners = append(running.listeners, s.startListener(ctx, s.sockets[1], serveProxy))
 	}
 	if s.device != nil {
 		running.mount = s.device.Serve(command.Branch)

@@ -66,6 +66,7 @@ type Campaign struct {
 	entries []entry
 	numbers map[string]int32
 	batches []batch
+	bytes   int64
 	// predecessors and dependents leave out the runs that have none.
 	predecessors, dependents map[int32][]int32
 	links                    int   // in each of those
@@ -103,7 +104,7 @@ func (c *Campaign) Name() string { return c.header.Status.Name }
 func (c *Campaign) Append(index *pb.QueueIndex, outcomes *pb.QueueOutcomes) {
 	c.batches = append(c.batches, batch{first: int32(len(c.entries)), unixNs: index.UnixNs, mustCommit: index.MustCommit})
 	after := index.After
-	c.links += len(after)
+	c.links, c.bytes = c.links+len(after), c.bytes+BytesOf(index)
 	for i, id := range index.Ids {
 		number, e := int32(len(c.entries)), entry{id: id}
 		if stored := outcomes.GetRuns(); len(stored) > 0 {

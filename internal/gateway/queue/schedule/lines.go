@@ -59,8 +59,8 @@ var fieldShapes = map[string]string{
 }
 
 // Parse reads a campaign's file, and has check judge each run. A run with no id gets one made of prefix and a hash of
-// salt and the line, so the same file gives the same ids, in whatever order its lines are.
-func Parse(file io.Reader, prefix, salt string, check func(*api.RunSpec) error) ([]Line, error) {
+// salt and the line, so the same file gives the same ids, in whatever order its lines are. They must fit in room bytes.
+func Parse(file io.Reader, prefix, salt string, room int64, check func(*api.RunSpec) error) ([]Line, error) {
 	scanner := bufio.NewScanner(file)
 	scanner.Buffer(nil, limits.CampaignLine)
 	var lines []Line
@@ -93,6 +93,9 @@ func Parse(file io.Reader, prefix, salt string, check func(*api.RunSpec) error) 
 			if copies[line.ID]++; copies[line.ID] > 1 {
 				line.ID = fmt.Sprintf("%s-%d", line.ID, copies[line.ID])
 			}
+		}
+		if room -= line.bytes(); room < 0 {
+			return nil, LineError{number, errors.New("the gateway has no memory to read more of one file: start the campaign with several, one after another")}
 		}
 		lines = append(lines, line)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func planOf(file string) (*Plan, error) {
-	lines, err := Parse(strings.NewReader(file), "c", "salt", func(*api.RunSpec) error { return nil })
+	lines, err := Parse(strings.NewReader(file), "c", "salt", 1<<40, func(*api.RunSpec) error { return nil })
 	if err != nil {
 		return nil, err
 	}

@@ -84,8 +84,3 @@ func (p *Peek) Tip() gitformat.ID {
 func (p *Peek) NamesAVersion(word string) bool {
 	return p.from.namesAVersion(p.from.current.Load().trunk, startOf(word))
 }
-
-// CountsBack reports whether a word names one of the trunk's commits, or counts back from the present.
-func (p *Peek) CountsBack(word string) bool {
-	return judgement{Repository: p.from, state: p.from.current.Load()}.asksForThePast(word)
-}

@@ -9,6 +9,8 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
 // What git shows of a file or a directory is a read of it, whichever commit it comes from. A file's is recorded where
@@ -69,7 +71,32 @@ func (c *call) listings(top string) (queries []agent.Query) {
 	for i := 0; c.ListsNames && i < len(c.Subtrees); i++ {
 		queries = append(queries, agent.Query{Path: within(c.Subtrees[i])})
 	}
+	if top == "" && len(c.AnyCase) > 0 {
+		queries = append(queries, c.anyCaseQuery())
+	}
 	return queries
+}
+
+func (c *call) anyCaseQuery() agent.Query {
+	where := []string{"-false"}
+	for _, pattern := range c.AnyCase {
+		where = append(where, "-o", "-ipath", pattern)
+	}
+	return agent.Query{Where: where}
+}
+
+// addAnyCase adds the directories of the files that such pathspecs may match.
+func (c *call) addAnyCase(to cone) error {
+	if len(c.AnyCase) == 0 {
+		return nil
+	}
+	hits, _, err := c.searchNames(c.anyCaseQuery())
+	for _, hit := range hits {
+		if !gitignore.InGitDir(hit.Path) {
+			to.add(keys.Parent(hit.Path))
+		}
+	}
+	return err
 }
 
 func ownNames(dir string) agent.Query { return agent.Query{Path: dir, MaxDepth: 1, Dirs: true} }

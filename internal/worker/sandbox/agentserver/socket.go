@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -43,6 +44,12 @@ type Branch interface {
 	Take(mailbox string, polling bool) (message []byte, putBack func(), err error)
 	// SealUnder has hold called before the branch is sealed, and release afterwards.
 	SealUnder(hold func() (release func()))
+}
+
+// A Stopper is a Branch whose agent is ended by a submission that does not land at once.
+type Stopper interface {
+	// HasStoppedUnlanded reports whether the last one was such. Its reply would be taken for a landing, so it gets none.
+	HasStoppedUnlanded() bool
 }
 
 // Server serves one program's connections.
@@ -105,6 +112,11 @@ func (s *Server) Serve(connection io.ReadWriter) {
 			paused.end()
 		}
 		reply, stake := s.call(string(request[0]), request[1:], connection, meter, &paused)
+		if s.withholds(string(request[0]), reply) {
+			meter.reset()
+			_, _ = io.Copy(io.Discard, connection) // until the program is gone
+			return
+		}
 		if string(request[0]) != pauseVerb {
 			paused.end()
 		} else if paused.resume != nil { // it keeps its turn
@@ -133,6 +145,11 @@ func (s *Server) Serve(connection io.ReadWriter) {
 			return
 		}
 	}
+}
+
+func (s *Server) withholds(verb string, reply fields) bool {
+	stopper, canStop := s.Branch.(Stopper)
+	return canStop && strings.HasPrefix(verb, submitVerb) && string(reply[0]) == "ok" && stopper.HasStoppedUnlanded()
 }
 
 // call answers a request. It has a stake if the reply must be heard.

@@ -1,6 +1,7 @@
 package agentserver_test
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -178,4 +179,24 @@ func (l losing) Take(mailbox string, _ bool) ([]byte, func(), error) {
 		return nil, nil, err
 	}
 	return message, func() { putBack() }, nil
+}
+
+// stopping is a branch whose submission ends its agent before a check.
+type stopping struct{ losing }
+
+func (stopping) Submit() ([]agent.Stale, error) { return nil, nil }
+func (stopping) HasStoppedUnlanded() bool       { return true }
+
+func TestASubmissionThatHasNotLandedGetsNoReply(t *testing.T) {
+	var request, reply bytes.Buffer
+	if err := agent.WriteFrame(bufio.NewWriter(&request), [][]byte{[]byte("submit")}); err != nil {
+		t.Fatal(err)
+	}
+	(&agentserver.Server{Branch: stopping{newBranch(t)}}).Serve(struct {
+		io.Reader
+		io.Writer
+	}{&request, &reply})
+	if reply.Len() > 0 || request.Len() > 0 {
+		t.Errorf("it was answered %q", reply.String())
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -114,11 +115,25 @@ func (c *command) request() *gitcall.Request {
 		request.Paths = append(request.Paths, attributesAbove(append(c.pathsOf("."), request.Paths...))...)
 	}
 	for _, word := range c.reachedWords() {
-		if path, within := c.pathspec(word); within {
+		if pattern, isSimple := c.anyCasePattern(word); isSimple {
+			request.AnyCase = append(request.AnyCase, pattern)
+		} else if path, within := c.pathspec(word); within {
 			request.Subtrees = append(request.Subtrees, path)
 		}
 	}
 	return request
+}
+
+var simpleAnyCase = lazy.Regexp(`^:\((?:icase|icase,glob|glob,icase)\)((?:[\w.*?~-]|\[\w(?:-?\w)*\])(?:[\w./*?~-]|\[\w(?:-?\w)*\])*)$`)
+
+// anyCasePattern spells a pathspec of ls-files as Request.AnyCase does, if it is simple enough. Any other reaches every file.
+func (c *command) anyCasePattern(word string) (pattern string, isSimple bool) {
+	found := simpleAnyCase().FindStringSubmatch(word)
+	if found == nil || c.name != "ls-files" || c.dir != confine.Workspace || hasOption(c.args, "--with-tree") ||
+		filepath.Clean(found[1]) != found[1] || found[1] == "." || strings.HasPrefix(found[1], "..") {
+		return "", false
+	}
+	return strings.ReplaceAll(found[1], "**/", "*") + "*", true
 }
 
 // attributesAbove returns the files that may give attributes to some paths, apart from those within them.
