@@ -227,5 +227,5 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [exact-shortcuts](exact-shortcuts.md) | When may a kept set-up or a check ahead stand for the real one, and what does that cost? |
 | [git-in-a-backup](git-in-a-backup.md) | How does a snapshot's repository reach a cluster that has none of its history? |
 | [review-of-tests-changed-since-0.6](review-of-tests-changed-since-0.6.md) | Is each test that changed since 0.6 as strict as before? |
-| [fixes-held-back](fixes-held-back.md) | Which fixes are in the history and not yet in the tree? |
+| [fixes-held-back](fixes-held-back.md) | Which fixes waited for a later run of CI? |
 | [costs-of-exact-fixes](costs-of-exact-fixes.md) | What did ending the guesses of imports, git and checks cost? |

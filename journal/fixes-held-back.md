@@ -1,9 +1,9 @@
-# Fixes that are held back
+# Fixes that were held back
 
 **Problem.** Three commits in a row had failed CI, and a whole run takes over half an hour. A fix that arrives after the first of two runs would be tried only once.
 
-**Chosen.** Only repairs of regressions and of tests joined after the first run. The other fixes are in the history, and commit 54a64122 takes them out. `git revert 54a64122` brings them back.
-They compile and passed their authors' tests. Nobody else has tried them, and no whole run of CI has. Their rows among the known issues and in `faults/open.tsv` must go with the revert.
+**Chosen.** Only repairs of regressions and of tests joined after the first run. The other fixes stayed in the history, and commit 54a64122 took them out.
+They are back since commit 09f51df0, and their cases in `faults/` pass but for the two that the table names.
 
 | class | fixed there |
 | --- | --- |

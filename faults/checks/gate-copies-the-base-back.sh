@@ -7,6 +7,7 @@
 # Cause: read. gitrepo/takenback.go, noteCheckChange, only judges paths that git, tar, patch or unzip wrote, and only by whole blobs. Nothing
 #   asks whether the sealed check has put a path that the run changed back to what the trunk has.
 # Repeats: 3 of 3 for each case. CONTROL=1 ends the gate with `git checkout HEAD -- .`.
+# Other cases: tmp subst older formatted
 . "$(dirname "$0")/../lib.sh"
 up
 mkdir -p p/src; must git -C p init; seq 9 >p/src/app.js; echo old >p/src/lib.js; commit p first; must git -C p tag v1; must by import p

@@ -5,6 +5,7 @@
 # Cause: gitbridge/exported.go, verify: a rewritten commit whose parent is ANY export, and whose tree is its version's, counts as that export,
 #   though its parent is a later version. So it becomes the base, and descendsFromOriginal is never asked. Read. The plain import is wrong in 0.6 too.
 # Repeats: 3 of 3 each. CONTROL=1 gives the pick a message of its own.
+# Other cases: mirror
 . "$(dirname "$0")/../lib.sh"
 g() { must git -C me "$@"; }
 if [ "${CASE:-}" = mirror ]; then

@@ -6,6 +6,7 @@
 # Cause: gitbridge/reviewed.go, judgeReview looks only at the review's own paths, so a rename reads as a rejection. In the other case the review is
 #   under the base by then. Read.
 # Repeats: 3 of 3 each. CONTROL=1 leaves out the rename, or the first import.
+# Other cases: reapplied
 . "$(dirname "$0")/../lib.sh"
 g() { must git -C me "$@"; }
 up; must git init me; echo 0 >me/a; commit me First

@@ -1101,7 +1101,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restored snapshot hid a changed source from `make`](restored-snapshot-hides-a-changed-source.md) | backups | fixed |
 | [A hook made a rebase write half of the files](hook-makes-a-rebase-write-half.md) | git | fixed |
 | [An older snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | upgrades | fixed |
-| [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
 | [A queue that was accepted killed every gateway](accepted-queue-kills-every-gateway.md) | limits | fixed |
 | [Finished campaigns filled a gateway](finished-campaigns-fill-the-gateway.md) | limits | fixed |
 | [`verify` killed its gateway](verify-kills-the-gateway.md) | limits | fixed |
@@ -1110,26 +1109,17 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Long paths stalled the stores](long-paths-stall-the-stores.md) | limits | fixed |
 | [Admission's cost grew with the square of the tenants](admission-is-quadratic-in-tenants.md) | limits | fixed |
 | [A gate that copied the base back undid the change](gate-copies-the-base-back.md) | checks | fixed, unless the check also edits the file |
-| [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
 | [Claude Code conflicted with every new file](claude-conflicts-with-every-new-file.md) | git | fixed |
 | [People's commits landed as a review's tenant](peoples-commits-land-as-the-reviews-tenant.md) | imports | fixed |
 | [A rejected review sent its messages](rejected-review-sends-its-messages.md) | imports | fixed |
 | [A second repository was refused](second-repository-is-refused.md) | imports | fixed |
 | [Picking a reverted run again was dropped](picking-a-reverted-run-again-is-dropped.md) | imports | fixed |
-| [A renamed review landed by half, and twice](renamed-review-lands-by-half-and-twice.md) | imports | fixed |
+| [A renamed review landed by half, and twice](renamed-review-lands-by-half-and-twice.md) | imports | fixed, unless it was reverted first |
 | [Purging a secret stopped the mirror for good](purging-a-secret-stops-the-mirror-for-good.md) | imports | fixed |
-| [An old snapshot's new project was taken for a clone](released-snapshot-takes-a-new-project-for-a-clone.md) | git | fixed |
 | [An image's settings file leads to the shared cache (open)](image-settings-lead-to-the-shared-cache.md) | images | open |
 | [Files that a run was handed fill the disk (open)](handed-files-fill-the-disk.md) | workers | open |
-| [People's commits landed as a review's tenant](peoples-commits-land-as-the-reviews-tenant.md) | imports | fixed |
-| [A rejected review sent its messages](rejected-review-sends-its-messages.md) | imports | fixed |
-| [A second repository was refused](second-repository-is-refused.md) | imports | fixed |
-| [A gate copies the base back over the change (open)](gate-copies-the-base-back.md) | checks | open |
-| [A kept set-up outlives a linked tool (open)](kept-step-outlives-a-linked-tool.md) | checks | open |
-| [A pick of a reverted run is dropped (open)](picking-a-reverted-run-again-is-dropped.md) | imports | open |
-| [A renamed review lands by half, and twice (open)](renamed-review-lands-by-half-and-twice.md) | imports | open |
+| [A kept set-up outlived a linked tool](kept-step-outlives-a-linked-tool.md) | checks | fixed |
 | [A mirror skips a review's check (open)](mirror-skips-a-reviews-check.md) | imports | open |
-| [Purging a secret stops the mirror for good (open)](purging-a-secret-stops-the-mirror-for-good.md) | imports | open |
 | [Notes of 0.6 still drop commits (open)](released-notes-still-drop-commits.md) | imports | open |
 | [An amended commit was said to lose a change](amended-commit-is-said-to-lose-a-change.md) | git | fixed |
 | [A check made ahead spent a good run's read quota](check-ahead-spends-the-read-quota.md) | checks | fixed |
