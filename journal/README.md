@@ -9,6 +9,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [two-hundred-and-fifty-workers](two-hundred-and-fifty-workers.md) | What broke at the full size, and what mended it? |
 | [five-times-the-size](five-times-the-size.md) | What broke on separate machines at one, five and ten times that size? |
 | [a-run-on-separate-machines](a-run-on-separate-machines.md) | What does a run cost there, and what does the loss of a zone? |
+| [where-the-time-goes](where-the-time-goes.md) | At the brief's size on separate machines, where does a run's time go, and why are the last runs last? |
 | [repair-and-the-feed](repair-and-the-feed.md) | How do many stores catch up from one follower, without slowing commits? |
 | [room-under-p99](room-under-p99.md) | How many commits may optional holds park? |
 | [a-cheaper-mark](a-cheaper-mark.md) | What keeps commit p99 over 100 ms at 60,000 runs a second? |
