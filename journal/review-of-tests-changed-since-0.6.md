@@ -49,3 +49,22 @@ Each was judged by a model that wrote none of the change.
 | `verify-since-keeps-up-under-retain` and its unit test | as strict. `verify --since` took 32 to 51 ms on 100,000 files, against 1.0 s for all |
 | `ledger/lag_test.go` | as strict: it caught three planted faults |
 | `faults/upgrades` and `e2e/upgrade_test.go`, moved to release 0.6 | as strict. What one deletion had lost is back as `old-worker-knows-no-batches` |
+
+## The fault scripts of 09990c31, the tests of 09f51df0, and the load model
+
+Judged by a model that wrote none of the code. It read the diffs, and ran the 30 scripts that now wait at a gate or for a state on older releases.
+Eighteen of them fail on one, and none passes where its predecessor failed. The other twelve end alike in both forms, which shows less.
+
+| test | verdict |
+| --- | --- |
+| the scripts with gates or waits in place of sleeps | as strict. 09990c31 removed no script |
+| `stalled-worker-misses-full-scratch` | the same assertion. The worker goes on once the check waits for its tracer, so the pause matters only to a build that polls |
+| `import-lands-twice-after-gateway-loss`, `reads-kill-every-gateway` | as strict. The first still needs exactly one commit, and the second's 150 raw reads get all 15 MB |
+| those of downloads, times and upgrades | stricter, or more cases |
+| `TestPipIsWarmAgainAfterItsCacheWasRemoved` | replaced by `TestPipIsWarmAgainAfterItsCacheWasSpoilt`, which is stricter: the real pip, and four kinds of damage |
+| `TestNoVariableLeadsTheStepToTheWorkspace` | `TestNoVariableLeadsGoToTheWorkspace` has its cases and more, but **asked only the rule, and not the guard.** A new test asks that |
+| `TestTypedEditsMergeAlikeOnEveryRoute` | stricter: the leader may now forget the changes since a snapshot |
+| the other tests that 09f51df0 changed | as strict, or more cases. `submit-exits-0-before-a-failed-check` must now pass |
+| `quickReads()` | as strict: it is the model's earlier settings, with the same bounds. **But two of its tests fail with the new defaults,** a mount on a real network. In `TestReadersAndTheWritersOfTheirFilesBothGetTheirShares` the readers then get 27 to 30% of their share, and `first-test` of the coding agents misses a bound. Neither was tried on a cluster |
+| `check-feels-its-mappings-being-watched:sigcont` | no race, and now `open`. It failed 40 of 40, ten on starved cores, and its control passes |
+| `stuck-copies-block-every-repair:late` | still a `race`: it failed 2 of 4. Pausing both sources until a copy was caught failed 5 of 6, but 0 of 10 on starved cores, and was dropped. **Its control could not be set up,** and now passes |

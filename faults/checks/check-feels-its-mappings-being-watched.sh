@@ -2,7 +2,7 @@
 # One thread of a check waits in epoll_wait while another maps a sparse file of 16 MiB. Should: the wait goes on, as an agent's does.
 # CASE=sigcont blocks and raises SIGCONT, and then empties a file that it has mapped. Should: the signal is still pending.
 # Cause: the tracer interrupts every thread once a hole is mapped. Its alert is a SIGSTOP, for which Linux discards a pending SIGCONT.
-# Only a worker that may use BPF sends alerts.
+# Only a worker that may use BPF sends alerts, so that case passes where root may not.
 # Other cases: sigcont
 # CONTROL=1 runs the program as an agent.
 . "$(dirname "$0")/../lib.sh"

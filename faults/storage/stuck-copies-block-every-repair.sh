@@ -20,9 +20,9 @@ must by up --sequencers 1 --stores 5 --gateways 1 --workers 1 --shards 240
 by status --json | jq -c '[.shards[] | select([.replicas[].node] | sort == ["store-1", "store-2", "store-3"]) | .shard]' >waiting.json
 must by node stop store-3
 land 'for i in $(seq 1500); do mkdir d$i; head -c 8192 /dev/urandom > d$i/f; done'
-[ "${CONTROL:-}" != 1 ] || must by node start store-3
 is_copying() { by status --json | jq -e 'any(.shards[].replicas[]; .state == "joining")'; }
 [ "${CASE:-}" != late ] || await 90 is_copying
+[ "${CONTROL:-}" != 1 ] || must by node start store-3
 must by node stop --kill store-1; must by node stop --kill store-2
 [ "${CONTROL:-}" = 1 ] || timeout 5 "$BY" node start store-3 >/dev/null 2>&1
 

@@ -6,4 +6,4 @@
 
 **Fix.** It makes them before each command.
 
-**Test.** `faults/sandbox/downloads-stay-warm.sh` with `purged`, and `TestPipIsWarmAgainAfterItsCacheWasRemoved`.
+**Test.** `faults/sandbox/downloads-stay-warm.sh` with `purged`, and `TestPipIsWarmAgainAfterItsCacheWasSpoilt`.

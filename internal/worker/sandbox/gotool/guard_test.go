@@ -1,6 +1,9 @@
 package gotool
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 func TestNoVariableLeadsGoToTheWorkspace(t *testing.T) {
 	for leads, variables := range map[bool][]string{
@@ -21,5 +24,12 @@ func TestNoVariableLeadsGoToTheWorkspace(t *testing.T) {
 				t.Errorf("%s leads there: %v", variable, !leads)
 			}
 		}
+	}
+}
+
+func TestAGuardedCommandDoesNotStartUnderSuchAVariable(t *testing.T) {
+	t.Setenv("GOFLAGS", "-toolexec=./x")
+	if err := runGuarded([]string{"/missing"}); !errors.Is(err, exitCode(NotHereCode)) {
+		t.Errorf("got %v", err)
 	}
 }
