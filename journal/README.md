@@ -230,3 +230,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [review-of-tests-changed-since-0.6](review-of-tests-changed-since-0.6.md) | Is each test that changed since 0.6 as strict as before? |
 | [fixes-held-back](fixes-held-back.md) | Which fixes waited for a later run of CI? |
 | [costs-of-exact-fixes](costs-of-exact-fixes.md) | What did ending the guesses of imports, git and checks cost? |
+| [a-retry-knows-its-way](a-retry-knows-its-way.md) | What do long and wide runs wait for at the brief's size, and what is the least that they could? |

@@ -12,7 +12,7 @@ import (
 
 // codingAgents plays two hours of a small workspace, in which the busiest project has about five agents.
 func codingAgents(variant string) settings {
-	s := quickReads()
+	s := defaults()
 	s.Scenario, s.Variant, s.Scale, s.Pace = trace.CodingAgents, variant, 0.005, 0.05
 	s.Duration, s.drain = 6*time.Minute, 6*time.Minute
 	return s
@@ -76,7 +76,7 @@ func TestStepwiseRunsTakeTurnsAtAHotFile(t *testing.T) {
 	for turn, everyMs := range map[int]int64{0: 3000, 4: 3000, 9: 330} {
 		t.Run(fmt.Sprint("turn ", turn), func(t *testing.T) {
 			t.Parallel()
-			r := playChecked(t, quickReads(), counters{turn: turn, everyMs: everyMs})
+			r := playChecked(t, defaults(), counters{turn: turn, everyMs: everyMs})
 			if !r.allLanded() || r.token > 0 || r.all.wait(1) > 30 {
 				t.Error("a backlog grew")
 			}

@@ -82,7 +82,7 @@ func (r *report) allLanded() bool {
 
 func TestEveryRunLandsWherePlainRetryStarvesSome(t *testing.T) {
 	t.Parallel()
-	s := quickReads()
+	s := defaults()
 	s.Scenario, s.Scale, s.Duration = "tidewater", 0.05, 3*time.Minute
 	if r := playChecked(t, s, generate(t, s)); !r.allLanded() || r.labels["long"].landed == 0 {
 		t.Error("some run did not land")
@@ -97,7 +97,7 @@ func TestRandomMixesLand(t *testing.T) {
 	for seed := range int64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := quickReads()
+			s := defaults()
 			s.Scale, s.Duration, s.drain = 0.02, 2*time.Minute, 10*time.Minute
 			s = newTrial(s, seed).settings
 			if !playChecked(t, s, generate(t, s)).allLanded() {
@@ -110,7 +110,7 @@ func TestRandomMixesLand(t *testing.T) {
 // Long runs hold what many short ones write. Those that come to a last attempt have cost nobody a share.
 func TestNoLastAttemptIsKilledWhenAllTenantsWaitAlike(t *testing.T) {
 	t.Parallel()
-	s := newTrial(quickReads(), 93039).settings
+	s := newTrial(defaults(), 93039).settings
 	if !playChecked(t, s, generate(t, s)).allLanded() {
 		t.Error("some run did not land")
 	}
@@ -119,7 +119,7 @@ func TestNoLastAttemptIsKilledWhenAllTenantsWaitAlike(t *testing.T) {
 // Runs that hang read a file that everyone reads, and that keeps changing.
 func TestHungRunsDoNotComeToReserve(t *testing.T) {
 	t.Parallel()
-	s := quickReads()
+	s := defaults()
 	s.Scenario, s.Seed, s.Scale, s.Duration = "random-mix", 70027, 0.015, 3*time.Minute
 	if r := playChecked(t, s, generate(t, s)); !r.allLanded() || r.all.wait(1) > 60 {
 		t.Error("runs waited for minutes")
@@ -157,7 +157,7 @@ func (w wanderers) Runs() iter.Seq2[*trace.Run, error] {
 func TestNoSixthAbortForAgentsThatWander(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		s := quickReads()
+		s := defaults()
 		s.drain, s.failover = 10*time.Hour, 7*time.Second
 		r := playChecked(t, s, wanderers{seed: seed})
 		if !r.allLanded() {
@@ -167,13 +167,6 @@ func TestNoSixthAbortForAgentsThatWander(t *testing.T) {
 			t.Errorf("seed %d: the mix is too easy", seed)
 		}
 	}
-}
-
-// quickReads returns the settings of agents that read many files at once, from stores nearby.
-func quickReads() settings {
-	s := defaults()
-	s.eachFile, s.eachHold = 0, 0
-	return s
 }
 
 // In a mount a stream of files lasts long and has gaps, and must not pass for turns.

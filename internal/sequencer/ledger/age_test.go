@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -295,4 +296,31 @@ func TestARunThatReadMuchJoinsABatchOnlyIfItReadAtOnceAndLostToASmallCommit(t *t
 			same(t, start.ByAge, test.byAge)
 		}
 	}
+}
+
+func TestARunThatLostToAWideCommitJoinsABatch(t *testing.T) {
+	c := newCluster(t, Options{})
+	loser := c.start("loser")
+	var rewrites []*pb.Mutation
+	for i := range manyFiles("f") {
+		rewrites = append(rewrites, put(fmt.Sprint("f", i)))
+	}
+	version := c.start("wide").submit(manyFiles("f"), rewrites...).commits().Version
+	retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: "f0", Version: version}}, Footprint: &pb.Footprint{Reads: manyFiles("f")}}
+	start := loser.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}).ok().Start
+	same(t, start.Reserving, true)
+	same(t, start.ByAge, false)
+}
+
+func TestManyShortCallsForKeysUseNoneOfATimeLimit(t *testing.T) {
+	c := newCluster(t, Options{})
+	a := c.byAge("a", "f")
+	for i := range 300 {
+		c.pass(time.Second)
+		a.reserve(files(fmt.Sprint("new", i)), nil).ok()
+	}
+	c.pass(limits.DefaultTimeout)
+	a.check().ok()
+	c.pass(holderSlack + 2*time.Second)
+	same(t, c.reason("a"), api.ReasonTimeLimit)
 }

@@ -73,7 +73,8 @@ func (rm *runManager) sweepRuns() oldestForks {
 
 func (r *run) waitsForAFork() bool { return r.wait.retry() != nil && !r.wait.retry().Repair }
 
-// expireAttempt reports whether it killed a run that is far past its time limit.
+// expireAttempt reports whether it killed a run that is far past its time limit. Only a worker knows how long its calls
+// for keys took, which uses none of that. One that makes them has not failed, so the count begins at the last.
 func (rm *runManager) expireAttempt(r *run) bool {
 	age := rm.state.ageOf(r)
 	if age <= holderSlack {
@@ -81,7 +82,7 @@ func (rm *runManager) expireAttempt(r *run) bool {
 	}
 	limit, slack := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.DefaultTimeout), backstopSlack
 	if r.owner.Count() > 0 {
-		slack = holderSlack
+		slack, age = holderSlack, age-r.owner.Extended
 	}
 	if age <= limit+slack {
 		return false

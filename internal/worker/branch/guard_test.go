@@ -2,7 +2,9 @@ package branch_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
@@ -31,5 +33,29 @@ func TestAnOverriddenHoldStopsOnlyWorkThatIsNotKept(t *testing.T) {
 		if effects, err := b.Seal(); (err != nil) != guard.StopEarly || err == nil && len(effects.Mutations) != 1 {
 			t.Errorf("under %+v the branch sealed with %v, %v", guard, effects, err)
 		}
+	}
+}
+
+func TestADoomedAttemptGoesOnThroughAStreamOfFilesAndStopsAtItsPause(t *testing.T) {
+	files := map[string]string{}
+	for i := range 300 {
+		files[fmt.Sprint(i)] = "old"
+	}
+	w := branchtest.New(t, files)
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
+	mustRead(t, b, "0", "old")
+	land(t, w, write("0", "new"))
+	for i := 1; i < len(files); i++ {
+		if w.Pass(12 * time.Millisecond); i == 110 {
+			w.Pass(300 * time.Millisecond) // a gap
+		}
+		if i%40 == 21 || i == 110 {
+			b.Check()
+		}
+		mustRead(t, b, fmt.Sprint(i), "old")
+	}
+	w.Pass(5 * time.Second)
+	if b.Check(); w.Failure() == nil {
+		t.Error("it went on thinking")
 	}
 }

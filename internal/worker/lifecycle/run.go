@@ -65,6 +65,8 @@ type Run struct {
 	ordinal   uint32 // of the last body staged
 	staged    staging
 	fork      uint64 // what the last attempt saw
+	// trail is where its lost attempts went.
+	trail branch.Trail
 	// appliedReadAt is the snapshot that was read by the agent whose changes this run applies.
 	appliedReadAt uint64
 	// interruption is what the next attempt must wait out.

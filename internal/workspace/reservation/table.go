@@ -34,6 +34,8 @@ type Owner struct {
 	Fork uint64
 	// Length is how long its first attempt lasted, if that is known.
 	Length time.Duration
+	// Extended is how old its attempt was when it last got more keys. Only a leader sets it.
+	Extended time.Duration
 
 	shared, exclusive []keys.Key
 	token             bool
@@ -167,7 +169,7 @@ func (t *Table) Release(o *Owner) {
 		t.update(key, func(l *lock) { l.writers = without(l.writers, o) })
 	}
 	o.shared, o.exclusive, o.token = nil, nil, false
-	o.ByAge = false
+	o.ByAge, o.Extended = false, 0
 	t.wakeDependents(o)
 }
 
