@@ -6,8 +6,10 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/base/tasks"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -15,9 +17,12 @@ import (
 
 // Knowing which ids are queued
 //
-// A gateway reads the queue before it starts a run, unless it has just done so. If the queue's stores are out of reach
+// A gateway reads the queue before it starts a run, unless it has just done so. If the queue's stores are slow or out of reach
 // it goes by what it has been told, but only if it can show that it has missed nothing: every addition is announced to
 // each gateway that has a lease, and for one that does not confirm it, a fence is closed at the leader.
+
+// quickRead is how long a run waits for a read of the queue, before the gateway asks whether it needs one.
+const quickRead = 100 * time.Millisecond
 
 func announcementsTo(gateway string) string { return "the announcements to " + gateway }
 
@@ -92,17 +97,17 @@ func (g *gateway) refreshQueue(ctx context.Context) error {
 	} else if g.queue.IsRecent() {
 		return nil
 	}
-	soon, cancel := context.WithTimeout(ctx, queue.AnnounceWait)
-	defer cancel()
-	if err := g.queue.Sync(soon, 0); err == nil || soon.Err() == nil {
+	read := g.queueReads.join()
+	if new(tasks.Runtime).ReceiveWithin(ctx, read.done, quickRead) {
+		return read.err
+	}
+	if told, err := g.toldAll.do(ctx); told || err != nil {
 		return err
 	}
-	if told, err := g.wasToldAll(ctx); told || err != nil {
-		return err
+	if !new(tasks.Runtime).ReceiveWithin(ctx, read.done, queue.AnnounceWait+patience) { // another gateway may do better
+		return context.DeadlineExceeded
 	}
-	patient, cancel := context.WithTimeout(ctx, patience) // another gateway may do better
-	defer cancel()
-	return g.queue.Sync(patient, 0)
+	return read.err
 }
 
 // wasToldAll reports whether the gateway has confirmed every addition since it last read the queue.

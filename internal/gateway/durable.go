@@ -45,6 +45,9 @@ const maxListedQueued = 1000
 // serveQueue schedules this gateway's tenants until stop ends.
 func (g *gateway) serveQueue(stop context.Context) {
 	g.queue = queue.New(stop, tasks.Runtime{}, queuePorts{g}, cgroup.MemoryLimit())
+	// Neither ends with the request that began it, since all the others would then wait for a new one.
+	g.queueReads.call = func() (struct{}, error) { return struct{}{}, g.queue.Sync(g.lifetime, 0) }
+	g.toldAll.call = func() (bool, error) { return g.wasToldAll(g.lifetime) }
 	queueCall.Handle(g.node.Server, func(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply, error) {
 		err := g.awaitConfig(call.ConfigEpoch)
 		var reply *pb.QueueReply
@@ -340,8 +343,11 @@ func (g *gateway) lookUpQueued(ctx context.Context, tenant, id string) (queue.Pl
 // joinQueued answers a request whose id is in the durable queue, and otherwise returns nil and no error.
 func (e *execution) joinQueued(ctx context.Context) (*api.RunResult, error) {
 	g, id := e.gateway, e.Request.Spec.Id
+	if e.queued != nil {
+		return nil, nil
+	}
 	place, listed, err := g.lookUpQueued(ctx, e.Request.Spec.Tenant, id)
-	if !listed || e.queued != nil {
+	if !listed {
 		return nil, err
 	}
 	if _, _, owner, err := g.AnyRun(ctx, e.Request.Spec.Tenant, id); err != nil || owner != "" {

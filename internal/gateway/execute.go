@@ -41,6 +41,10 @@ type execution struct {
 	// The same, for other threads, while its answer is awaited.
 	executing atomic.Pointer[rpc.Client]
 	restarts  failover.Backoff
+	// When its restart began to wait for more workers, if it does.
+	crowdedSince time.Time
+	// The workers that were given the run and fell silent, and so may yet accept it.
+	silent []*worker
 	// The workers that have turned its restart away, since it last ran out of others.
 	declined []string
 	// Set if the gateway refused the request itself.
@@ -222,7 +226,10 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 			return nil, refused{refusal}
 		}
 	}
-	if e.worker != nil && request.Digest != 0 {
+	if e.worker != nil && e.transit != nil && e.transit.Killed() {
+		return nil, errKilledInTransit
+	}
+	if len(e.silent) > 0 && request.Digest != 0 {
 		return e.sendAgain(ctx, request)
 	}
 	return e.send(ctx, request)
@@ -245,6 +252,15 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 			return nil, unavailable("no worker is up")
 		}
 	}
+	if request.Restart && needs != needsLittle {
+		now := time.Now()
+		if e.crowdedSince = cmp.Or(e.crowdedSince, now); !g.placer.enterRestart(now, target, now.Sub(e.crowdedSince) < restartPatience) {
+			g.placer.release(now, target, tenant, true)
+			return nil, errCrowded
+		}
+		e.crowdedSince = time.Time{}
+		defer g.placer.leaveRestart(target)
+	}
 	e.worker = target
 	e.executing.Store(target.client)
 	sent := func() {}
@@ -259,6 +275,9 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 	}
 	if executed.GetStatus() == pb.Response_FENCED {
 		g.placer.rest(time.Now(), target)
+		if !request.Restart {
+			e.silent = append(e.silent, target)
+		}
 	}
 	if executed.GetRefusal().GetQuota() == api.QuotaWorkerDisk && ctx.Err() == nil {
 		full = append(full, target.name)

@@ -67,6 +67,8 @@ type gateway struct {
 	handedOver atomic.Bool // it has been drained, and others have all of those
 	reserved   reservedImports
 	transit    transit.Requests
+	queueReads sharedCall[struct{}]
+	toldAll    sharedCall[bool]
 	ownRuns    sync.RWMutex // each holds it shared
 }
 
@@ -93,6 +95,7 @@ func Serve(stop context.Context, n *node.Node, snapshots SnapshotConverter) erro
 
 	go g.followUse(ctx)
 	go g.tendCopies()
+	go g.placer.rebalance(ctx)
 	go g.watchPeers(ctx)
 	go g.stores.WatchReach(ctx, func(reach storeclient.Reach) { g.storesReach.Store(int32(reach)) })
 	g.serveInvalidations(ctx)

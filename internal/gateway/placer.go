@@ -30,6 +30,9 @@ type placer struct {
 	workers []*worker
 	cursors map[string]int // by tenant
 	bundler bundler
+	// known counts the workers of the configuration, whatever their state.
+	known    int
+	restarts map[string]int // under way, by worker
 }
 
 type worker struct {
@@ -50,7 +53,7 @@ const (
 )
 
 func newPlacer(self string, peers *rpc.Pool) *placer {
-	return &placer{self: self, peers: peers, cursors: map[string]int{}}
+	return &placer{self: self, peers: peers, cursors: map[string]int{}, restarts: map[string]int{}}
 }
 
 // takesWork reports whether a node is up, sound and not on its way out.
@@ -70,8 +73,11 @@ func (p *placer) update(config *pb.Config) {
 	for _, n := range p.config.GetNodes() {
 		wasUp[n.Name] = n.Role == identity.Worker && !n.Lost
 	}
-	p.config, p.workers = config, nil
+	p.config, p.workers, p.known = config, nil, 0
 	for _, n := range config.Nodes {
+		if n.Role == identity.Worker {
+			p.known++
+		}
 		if n.Lost && wasUp[n.Name] {
 			p.peers.To(n.Address).Reset() // it may still answer pings, and its runs would wait there for ever
 		}
@@ -161,6 +167,15 @@ func (p *placer) restIfSpare(now time.Time, w *worker, tried []string) bool {
 		p.rest(now, w)
 	}
 	return spare
+}
+
+// hasLease reports whether a worker is the process that it was, and has not been given up for lost.
+func (p *placer) hasLease(w *worker) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(p.config.GetNodes(), func(n *pb.Node) bool {
+		return n.Name == w.name && n.Incarnation == w.node.Incarnation && !n.Lost
+	})
 }
 
 // reach returns the client for a worker by name, draining or not, or nil if the node is no worker.

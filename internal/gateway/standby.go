@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -117,21 +118,57 @@ func (e *execution) standByAtLeader() {
 	}
 }
 
-// sendAgain is send for a run that another worker had. That one's acceptance may still be on its way, and leave an orphan
-// while this copy waits in a queue or after it was refused. So unless it has been to the leader by then, the gateway asks.
+// sendAgain is send for a run that another worker had. That one may still have it in its queue, accept it, and leave an orphan
+// while this copy waits in a queue or after it was refused. So unless this copy has been to the leader by then, the gateway
+// watches the other.
 func (e *execution) sendAgain(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
-	timer := time.AfterFunc(latestAcceptance, e.gateway.keeper(e.caller, e.Finder, request).standByAtLeader)
+	g, timers := e.gateway, make([]*time.Timer, len(e.silent))
+	for i, silent := range e.silent {
+		keeper := g.keeper(e.caller, e.Finder, request)
+		timers[i] = time.AfterFunc(latestAcceptance, func() {
+			g.awaitCopy(silent, keeper.Request.Spec.Id)
+			keeper.standByAtLeader()
+		})
+	}
 	executed, err := e.send(ctx, request)
 	if err == nil && executed.Status != pb.Response_REFUSED {
-		timer.Stop()
+		for _, timer := range timers {
+			timer.Stop()
+		}
 	}
 	return executed, err
 }
 
+// awaitCopy returns once a worker no longer has a run, queued or live, or has lost its lease.
+func (g *gateway) awaitCopy(w *worker, id string) {
+	lost := func() bool { return !g.placer.hasLease(w) }
+	for !lost() && g.lifetime.Err() == nil {
+		// The placer fails this call if the worker is lost later.
+		if _, err := workerapi.Await.Call(g.lifetime, w.client, &pb.Await{Run: id}); !errors.Is(err, rpc.ErrUnreachable) {
+			return
+		}
+		sleep.For(g.lifetime, standByDelay)
+		g.polls.wait(g.lifetime, lost)
+	}
+}
+
+// keepOffering tells the leader that an orphan's request is here, until a worker has accepted it or ctx ends.
+// That may take a slow worker longer than the leader waits for a silent gateway.
+func (e *execution) keepOffering(ctx context.Context, request *pb.Execute) {
+	await := &pb.Request{Tenant: request.Spec.Tenant, Call: &pb.Request_AwaitLoss{AwaitLoss: &pb.AwaitLoss{Run: request.Spec.Id, Digest: request.Digest}}}
+	for sleep.For(ctx, longestRestartDelay) {
+		if response, err := e.Ask(ctx, await); err == nil && response.Status != pb.Response_OK {
+			return
+		}
+	}
+}
+
 // sendRestart is send for a run that has lost its worker. Its caller tries again at once, so a failure takes a while.
 func (e *execution) sendRestart(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
+	sending, sent := context.WithCancel(ctx)
+	go e.keepOffering(sending, request)
 	executed, err := e.send(ctx, request)
-	if executed.GetReceipt() == nil {
+	if sent(); executed.GetReceipt() == nil {
 		if err == nil {
 			e.declined = append(e.declined, e.worker.name)
 		}

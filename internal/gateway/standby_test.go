@@ -2,13 +2,16 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -29,7 +32,7 @@ func TestARunWhoseSecondPlacementIsStuckIsStillWatchedForALoss(t *testing.T) {
 		ctx, leader := t.Context(), askedLeader{asked: make(chan *pb.Request, 1)}
 		g := &gateway{lifetime: ctx, placer: newPlacer("gateway", nil), contact: &contact{}} // with no worker to take it
 		g.contact.current.Store(&ctx)
-		e := &execution{gateway: g, caller: &caller{roster: &roster{}}, worker: &worker{}}
+		e := &execution{gateway: g, caller: &caller{roster: &roster{}}, worker: &worker{}, silent: []*worker{{}}}
 		e.Finder, e.Request.Spec, e.Request.Digest = dispatch.Finder{Cluster: leader}, &api.RunSpec{Id: "run"}, 7
 		go func() { _, _ = e.Send(ctx, &e.Request) }() // it fails when the test ends
 		select {
@@ -59,4 +62,71 @@ func TestNoGatewayWaitsForRoomAtOneThatIsStopping(t *testing.T) {
 	if err := g.takeCopy(stop, request); !errors.Is(err, context.Canceled) {
 		t.Errorf("a full gateway that is stopping answered %v", err)
 	}
+}
+
+// orphanLeader has one run, which is an orphan if lost is set.
+type orphanLeader struct {
+	dispatch.Cluster
+	lost *atomic.Bool
+	told chan struct{}
+}
+
+func (l orphanLeader) Ask(ctx context.Context, _ *pb.Request) (*pb.Response, error) {
+	if !l.lost.Load() {
+		return &pb.Response{Status: pb.Response_ENDED}, nil
+	}
+	select {
+	case l.told <- struct{}{}:
+		return &pb.Response{}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// stuckExecution has no worker that answers, so whatever it sends takes until the test ends.
+func stuckExecution(t *testing.T, peers *rpc.Pool) (*execution, orphanLeader) {
+	ctx, leader := t.Context(), orphanLeader{lost: &atomic.Bool{}, told: make(chan struct{})}
+	g := &gateway{lifetime: ctx, placer: newPlacer("gateway", peers), contact: &contact{}}
+	g.contact.current.Store(&ctx)
+	e := &execution{gateway: g, caller: &caller{roster: &roster{}}}
+	e.Finder, e.Request.Spec, e.Request.Digest = dispatch.Finder{Cluster: leader}, &api.RunSpec{Id: "run"}, 7
+	return e, leader
+}
+
+func (l orphanLeader) expectOffer(t *testing.T) {
+	t.Helper()
+	select {
+	case <-l.told:
+	case <-time.After(14 * time.Second):
+		t.Fatal("the orphan would have been killed")
+	}
+}
+
+func TestTheLeaderHearsOfAnOrphanWhoseRestartIsSlowToBeAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, leader := stuckExecution(t, nil)
+		leader.lost.Store(true)
+		e.Request.Restart = true
+		go func() { _, _ = e.Send(t.Context(), &e.Request) }() // it fails when the test ends
+		for range 10 {
+			leader.expectOffer(t)
+		}
+	})
+}
+
+func TestASilentWorkersCopyIsWatchedForAsLongAsItMayBeAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := rpc.NewPool(&tls.Config{}, nil)
+		peers.Close() // so every call fails
+		e, leader := stuckExecution(t, peers)
+		placer := e.gateway.placer
+		placer.update(returning(1, 1))
+		e.worker, e.silent = placer.workers[0], placer.workers
+		placer.workers = nil
+		go func() { _, _ = e.Send(t.Context(), &e.Request) }() // it fails when the test ends
+		time.Sleep(time.Minute)
+		leader.lost.Store(true)
+		placer.update(returning(0, 1))
+		leader.expectOffer(t)
+	})
 }

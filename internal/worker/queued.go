@@ -30,6 +30,9 @@ import (
 // killsAtOnce is how many of one call's kills are with the sequencer at a time.
 const killsAtOnce = 256
 
+// handBackAfter is how long a run must have waited before it may be handed back.
+const handBackAfter = 250 * time.Millisecond
+
 // A queuedRun is a request that has been neither accepted nor answered.
 type queuedRun struct {
 	request *pb.Execute
@@ -113,11 +116,51 @@ func (q *runQueue) find(request *pb.Queued, by time.Time) (found []*queuedRun, l
 	return found, leaving
 }
 
+// takeNewest claims up to count of the runs that were offered by some time. It takes only those that may go to the durable
+// queue, since a kill finds those on their way between workers too.
+func (q *runQueue) takeNewest(count int, by time.Time) (taken []*queuedRun) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for run := range q.runs {
+		if run.request.MayQueue && !run.claimed && !run.offered.After(by) {
+			taken = append(taken, run)
+		}
+	}
+	slices.SortFunc(taken, func(a, b *queuedRun) int { return b.offered.Compare(a.offered) })
+	taken = taken[:min(len(taken), count)]
+	for _, run := range taken {
+		run.claimed = true
+	}
+	return taken
+}
+
+// handBack has the gateways place some waiting runs again.
+func (w *worker) handBack(count int) {
+	runs := w.queue.takeNewest(count, time.Now().Add(-handBackAfter))
+	w.admission.Withdraw(offersOf(runs)...)
+	for _, run := range runs {
+		w.queue.remove(run)
+		run.answer(&pb.Executed{Status: pb.Response_LOOK_AGAIN})
+	}
+}
+
+func offersOf(runs []*queuedRun) []*admission.Offer {
+	offers := make([]*admission.Offer, len(runs))
+	for i, run := range runs {
+		offers[i] = run.offer
+	}
+	return offers
+}
+
 func (w *worker) queued(ctx context.Context, request *pb.Queued) (*api.RunList, error) {
 	arrived := time.Now()
-	if w.queue.empty() {
+	switch {
+	case w.queue.empty():
 		return &api.RunList{}, nil
-	} else if request.Kill {
+	case request.HandBack > 0:
+		w.handBack(int(request.HandBack))
+		return &api.RunList{}, nil
+	case request.Kill:
 		// A kill that has not been answered yet may end whatever was here before it. A late copy ends nothing.
 		open, err := w.sequencer.Call(ctx, &pb.Request{Fence: request.Fence, Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
 		if err != nil {
@@ -130,11 +173,7 @@ func (w *worker) queued(ctx context.Context, request *pb.Queued) (*api.RunList, 
 	if !request.Kill && !request.Withdraw {
 		return w.describeQueued(runs, int(request.Limit)), nil
 	}
-	offers := make([]*admission.Offer, len(runs))
-	for i, run := range runs {
-		offers[i] = run.offer
-	}
-	w.admission.Withdraw(offers...)
+	w.admission.Withdraw(offersOf(runs)...)
 	var kills errgroup.Group
 	kills.SetLimit(killsAtOnce)
 	for _, run := range runs {

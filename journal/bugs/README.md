@@ -1126,3 +1126,6 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A kept set-up's chmod made a stale output current](kept-chmod-makes-a-stale-output-current.md) | checks | fixed |
 | [A thread's lock split, and nobody was told](threads-lock-splits-untold.md) | branch | fixed |
 | [A restored snapshot stayed on an old commit](restored-snapshot-stays-on-an-old-commit.md) | operator | fixed |
+| [Reading the queued ids stopped every run](queued-ids-stop-every-run.md) | core | fixed |
+| [The first worker to come back got the whole backlog](first-worker-gets-the-backlog.md) | core | fixed |
+| [Runs were killed while their requests were on the way](orphans-killed-while-their-requests-wait.md) | core | fixed |

@@ -20,22 +20,28 @@ import (
 // the queue no longer ago than this has every run whose caller has been answered.
 const AnnounceWait = 2 * time.Second
 
+// readsAtOnce bounds the campaigns that a whole read fetches together.
+const readsAtOnce = 64
+
 // A Directory says which open campaign has a run id. Every gateway has one, for all tenants, so that a request
 // with an id that is not queued need ask nobody. It holds hashes, in about 30 bytes a run.
+//
+// New runs wait for it, and it has most to read when the stores are slowest. So no campaign's read waits for another's.
+// What they find is put in order by the versions at which they saw the header.
 type Directory struct {
 	runtime tasks.Runtime
 	storage Storage
 	seed    maphash.Seed
 
-	syncing lock                      // guards this group, and is held to change the rest
+	syncing lock                      // is held for a whole read, and guards token
 	synced  atomic.Uint64             // the first version that it lacks
 	readAt  atomic.Pointer[time.Time] // when the last whole read began
 	index   atomic.Uint64             // the log's, then
 	token   string                    // the root's, then
-	serial  uint32                    // of the last listing
-	byPlace map[Place]*listing
 
 	mutex    sync.RWMutex
+	serial   uint32 // of the last listing
+	byPlace  map[Place]*listing
 	listings map[uint32]*listing
 	byHash   map[uint64]uint32 // to serials, which the collector need not follow
 	// others has the rest of the serials, for an id that a later campaign has repeated. Any of them may retry it.
@@ -43,12 +49,15 @@ type Directory struct {
 	// These add up the listings' bytes.
 	bytes    int64
 	byTenant map[string]int64
+	// listedAt is the latest version at which all the headers were seen.
+	listedAt uint64
 }
 
 // A listing is what a Directory has of one campaign.
 type listing struct {
 	Place
 	created int64
+	seenAt  uint64 // the latest version at which it was seen to be open
 	serial  uint32
 	batches int
 	hashes  []uint64
@@ -175,30 +184,39 @@ func (d *Directory) read(ctx context.Context, version uint64) error {
 	if err != nil {
 		return err
 	}
-	open := map[Place]*pb.CampaignHeader{}
-	for _, header := range headers {
-		open[placeOf(header)] = header
+	var closed []*listing
+	listings := make([]*listing, len(headers))
+	d.mutex.Lock()
+	d.listedAt = version
+	for i, header := range headers {
+		listings[i] = d.see(header, version, &closed)
 	}
 	for place, l := range d.byPlace {
-		if open[place] == nil {
-			d.drop(l)
+		if l.seenAt < version {
+			delete(d.byPlace, place)
+			closed = append(closed, l)
 		}
 	}
-	for _, header := range headers {
-		if err := d.update(ctx, header); err != nil {
-			return err
+	d.mutex.Unlock()
+	d.drop(closed)
+	var taken atomic.Int64
+	return d.runtime.Each(min(len(headers), readsAtOnce), func(int) error {
+		for i := taken.Add(1) - 1; i < int64(len(headers)); i = taken.Add(1) - 1 {
+			if err := d.fill(ctx, listings[i], int(headers[i].Batches)); err != nil {
+				return err
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // SyncOne brings one campaign up to the head. Unlike a listing, that asks only a few shards.
 func (d *Directory) SyncOne(ctx context.Context, place Place) error {
-	if err := d.syncing.acquire(ctx); err != nil {
+	head, _, err := d.storage.Head(ctx)
+	if err != nil {
 		return err
 	}
-	defer d.syncing.release()
-	entries, err := getNewest(ctx, d.storage, place.Tenant, place.openKey())
+	entries, err := d.storage.Get(ctx, place.Tenant, head, place.openKey())
 	if err != nil || entries[0].Kind == pb.Entry_MISSING {
 		return err
 	}
@@ -206,32 +224,57 @@ func (d *Directory) SyncOne(ctx context.Context, place Place) error {
 	if err := decode(entries[0], &header); err != nil {
 		return err
 	}
-	return d.update(ctx, &header)
+	var closed []*listing
+	d.mutex.Lock()
+	l := d.see(&header, head, &closed)
+	d.mutex.Unlock()
+	d.drop(closed)
+	return d.fill(ctx, l, int(header.Batches))
 }
 
-// update reads the batches that a header counts, and that the directory lacks.
-func (d *Directory) update(ctx context.Context, header *pb.CampaignHeader) error {
+// see returns the listing of a campaign that was open at a version, or nil if it is known to have closed since.
+// If that replaces another of its name, it adds that one to closed. The caller holds the mutex.
+func (d *Directory) see(header *pb.CampaignHeader, version uint64, closed *[]*listing) *listing {
 	place := placeOf(header)
-	l := d.byPlace[place]
-	if l != nil && l.created != header.Status.CreatedUnixNs {
-		d.drop(l)
+	switch l := d.byPlace[place]; {
+	case l != nil && l.created == header.Status.CreatedUnixNs:
+		l.seenAt = max(l.seenAt, version)
+		return l
+	case version < d.listedAt, l != nil && version < l.seenAt:
+		return nil
+	case l != nil:
+		*closed = append(*closed, l)
 	}
-	if l = d.byPlace[place]; l == nil {
-		d.serial++
-		l = &listing{Place: place, created: header.Status.CreatedUnixNs, serial: d.serial}
-		d.byPlace[place] = l
-	}
-	add := func(entries []*pb.Entry) error { return d.add(l, entries[0]) }
-	return readBatches(ctx, d.storage, place, l.batches, int(header.Batches), []string{indexPart}, add)
+	d.serial++
+	d.byPlace[place] = &listing{Place: place, created: header.Status.CreatedUnixNs, seenAt: version, serial: d.serial}
+	return d.byPlace[place]
 }
 
-func (d *Directory) add(l *listing, stored *pb.Entry) error {
-	var index pb.QueueIndex
-	if err := decode(stored, &index); err != nil {
-		return err
+// fill reads those of a campaign's first batches that its listing lacks. That may be nil.
+func (d *Directory) fill(ctx context.Context, l *listing, batches int) error {
+	if l == nil {
+		return nil
 	}
+	d.mutex.RLock()
+	next := l.batches
+	d.mutex.RUnlock()
+	return readBatches(ctx, d.storage, l.Place, next, batches, []string{indexPart}, func(entries []*pb.Entry) error {
+		next++
+		return d.add(l, next-1, entries[0])
+	})
+}
+
+// add does nothing if another read has added the batch, or found the campaign closed.
+func (d *Directory) add(l *listing, batch int, stored *pb.Entry) error {
+	var index pb.QueueIndex
+	err := decode(stored, &index)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.byPlace[l.Place] != l || batch < l.batches {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	for _, id := range index.Ids {
 		hash := maphash.String(d.seed, id)
 		if earlier, repeated := d.byHash[hash]; repeated {
@@ -262,20 +305,22 @@ func (d *Directory) listedBytes(tenant string) (own, all int64) {
 	return d.byTenant[tenant], d.bytes
 }
 
-func (d *Directory) drop(l *listing) {
-	delete(d.byPlace, l.Place)
-	for hashes := range slices.Chunk(l.hashes, 1024) { // lookups go on in between
+// drop takes listings that byPlace no longer has.
+func (d *Directory) drop(closed []*listing) {
+	for _, l := range closed {
+		for hashes := range slices.Chunk(l.hashes, 1024) { // lookups go on in between
+			d.mutex.Lock()
+			for _, hash := range hashes {
+				d.forget(hash, l.serial)
+			}
+			d.mutex.Unlock()
+		}
 		d.mutex.Lock()
-		for _, hash := range hashes {
-			d.forget(hash, l.serial)
+		d.count(l, -l.bytes)
+		if delete(d.listings, l.serial); len(d.listings) == 0 {
+			d.byHash, d.others = map[uint64]uint32{}, map[uint64][]uint32{} // a map never shrinks
 		}
 		d.mutex.Unlock()
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.count(l, -l.bytes)
-	if delete(d.listings, l.serial); len(d.listings) == 0 {
-		d.byHash, d.others = map[uint64]uint32{}, map[uint64][]uint32{} // a map never shrinks
 	}
 }
 

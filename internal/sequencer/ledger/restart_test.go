@@ -267,3 +267,37 @@ func TestAGatewayIsRemovedOnlyOnceItHasHandedOver(t *testing.T) {
 	c.pass(time.Second)
 	c.configure(&pb.Configure{RemoveNode: "g"}).ok()
 }
+
+func TestAnOrphanWaitsWhileOtherRequestsAreStillArriving(t *testing.T) {
+	c := newCluster(t, Options{})
+	resent := []string{"a", "b", "c", "d", "e"}
+	for _, id := range append(resent, "forsaken") {
+		c.startRestartable(id, 0)
+	}
+	c.rebootWorker()
+	for _, id := range resent {
+		c.pass(restartTimeout - 2*time.Second)
+		c.awaitLoss(id, testDigest).ok()
+		c.restart(id).submit(nil).commits()
+	}
+	same(t, c.reason("forsaken"), "")
+	c.pass(restartTimeout + 2*time.Second)
+	same(t, c.reason("forsaken"), api.ReasonWorkerLost)
+}
+
+func TestAnOrphanWaitsUntilTheClusterTakesRequests(t *testing.T) {
+	for _, role := range []string{roleGateway, roleStore} {
+		c := newCluster(t, Options{Stores: 1})
+		c.startRestartable("resent", 0)
+		c.startRestartable("forsaken", 0)
+		starting := c.boot("slow", role, 1)
+		c.rebootWorker()
+		c.pass(3 * restartTimeout)
+		starting.Ready = true
+		c.pass(restartTimeout - 3*time.Second)
+		same(t, len(c.ends), 0)
+		c.restart("resent").submit(nil).commits()
+		c.pass(5 * time.Second)
+		same(t, c.reason("forsaken"), api.ReasonWorkerLost)
+	}
+}

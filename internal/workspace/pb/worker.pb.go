@@ -545,7 +545,9 @@ type Queued struct {
 	// A kill ends nothing unless this is still open once it has arrived.
 	Fence *Fence `protobuf:"bytes,30,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Refuse those that are campaigns' runs instead, and answer once none of them is queued.
-	Withdraw      bool `protobuf:"varint,80,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Withdraw bool `protobuf:"varint,80,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// Answer up to this many with LOOK_AGAIN instead, newest first, since other workers have less to do.
+	HandBack      uint32 `protobuf:"varint,81,opt,name=hand_back,json=handBack,proto3" json:"hand_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *Queued) GetWithdraw() bool {
 		return x.Withdraw
 	}
 	return false
+}
+
+func (x *Queued) GetHandBack() uint32 {
+	if x != nil {
+		return x.HandBack
+	}
+	return 0
 }
 
 // Kept is the stored form of the changes that an ended run did not commit.
@@ -1368,14 +1377,15 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x04Stop\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"\x19\n" +
 	"\x05Await\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"\xa9\x01\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"\xc6\x01\n" +
 	"\x06Queued\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
 	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
-	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xfc\x03\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\x12\x1b\n" +
+	"\thand_back\x18Q \x01(\rR\bhandBack\"\xfc\x03\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +

@@ -203,6 +203,7 @@ func (m *Queued) CloneVT() *Queued {
 	r.Kill = m.Kill
 	r.Fence = m.Fence.CloneVT()
 	r.Withdraw = m.Withdraw
+	r.HandBack = m.HandBack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -779,6 +780,9 @@ func (this *Queued) EqualVT(that *Queued) bool {
 		return false
 	}
 	if this.Withdraw != that.Withdraw {
+		return false
+	}
+	if this.HandBack != that.HandBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1884,6 +1888,13 @@ func (m *Queued) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandBack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandBack))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Withdraw {
 		i--
 		if m.Withdraw {
@@ -2884,6 +2895,9 @@ func (m *Queued) SizeVT() (n int) {
 	}
 	if m.Withdraw {
 		n += 3
+	}
+	if m.HandBack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandBack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4673,6 +4687,25 @@ func (m *Queued) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Withdraw = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandBack", wireType)
+			}
+			m.HandBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandBack |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7795,6 +7828,25 @@ func (m *Queued) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Withdraw = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandBack", wireType)
+			}
+			m.HandBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandBack |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
