@@ -69,6 +69,7 @@ func (f *follower) ask(address string, request *pb.FeedRequest) {
 func (f *follower) pull(
 	ctx context.Context, sequencers []string, request *pb.FeedRequest, assigned <-chan struct{},
 ) (*pb.FeedReply, error) {
+	f.turn += f.nextAnswering(sequencers, 0) % len(sequencers)
 	address, hedges := sequencers[f.turn%len(sequencers)], 0
 	f.ask(address, request)
 	tick := time.NewTicker(feedPatience)
@@ -97,9 +98,12 @@ func (f *follower) pull(
 		case wantedAt = <-wanted:
 			wanted, hedge = nil, time.After(f.hedgeDelay()-time.Since(wantedAt))
 		case <-hedge:
-			if hedges++; hedges < len(sequencers) {
+			if next := f.nextAnswering(sequencers, hedges+1); next < len(sequencers) {
+				hedges = next
 				f.metrics.hedgedPulls.Inc()
 				f.ask(sequencers[(f.turn+hedges)%len(sequencers)], request)
+			}
+			if hedges+1 < len(sequencers) {
 				if hedge = time.After(f.hedgeDelay()); wantedAt.IsZero() {
 					hedge = time.After(quietAfter)
 				}
@@ -114,6 +118,15 @@ func (f *follower) pull(
 			return nil, nil
 		}
 	}
+}
+
+// nextAnswering returns how many turns ahead, from some on, the first sequencer is that has not fallen silent.
+// If there is none, that is a whole round or more.
+func (f *follower) nextAnswering(sequencers []string, ahead int) int {
+	for ahead < len(sequencers) && f.node.Peers.To(sequencers[(f.turn+ahead)%len(sequencers)]).Silent() {
+		ahead++
+	}
+	return ahead
 }
 
 func (f *follower) hedgeDelay() time.Duration { return max(hedgeFactor*f.usualWait, minHedge) }

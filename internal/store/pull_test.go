@@ -96,3 +96,30 @@ func TestAStoreThatCatchesUpLeavesASequencerThatNeverAnswers(t *testing.T) {
 		t.Fatalf("it got %v", reply)
 	}
 }
+
+func TestNoPullOrHedgeIsSpentOnALostSequencer(t *testing.T) {
+	ctx, f, sequencer := newFollower(t)
+	atOnce := make(chan struct{})
+	close(atOnce)
+	lost := func() string {
+		listener := must(net.Listen("tcp", "127.0.0.1:0")) // it takes connections, and says nothing
+		t.Cleanup(func() { listener.Close() })
+		client := f.node.Peers.To(listener.Addr().String())
+		client.Connect()
+		client.Reset()
+		time.Sleep(feedPatience) // a call now waits for a new connection
+		return client.Address()
+	}
+	sequencers := []string{lost(), sequencer(nil), lost(), sequencer(atOnce)}
+	f.readers.parked = []*read{{arrived: time.Now()}}
+	var reply *pb.FeedReply
+	for reply == nil && ctx.Err() == nil {
+		reply, _ = f.pull(ctx, sequencers, &pb.FeedRequest{FromIndex: 7}, nil)
+		if f.asking.owing[sequencers[0]] || f.asking.owing[sequencers[2]] {
+			t.Fatalf("it asked %v, of %v", f.asking.owing, sequencers)
+		}
+	}
+	if reply.GetThroughIndex() != 7 {
+		t.Fatalf("it got %v", reply)
+	}
+}

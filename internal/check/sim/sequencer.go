@@ -45,7 +45,7 @@ func (n *sequencerNode) boot() (err error) {
 		Self: n.member(), Bootstrap: n.bootstrap, Life: s.Uint64() | 1,
 		Shards: s.shape.shards, Ledger: s.shape.ledgerOptions(),
 		FS: s.Bug.sequencerDisk(n.Disk.FS()), Dir: "log", SnapshotBytes: s.shape.snapshotBytes,
-		WAL:      wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, KeepBytes: s.shape.keptLogBytes, Salt: s.Uint32()},
+		WAL:      wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, KeepBytes: s.shape.keptLogBytes, ZeroBytes: 4 << 10, Salt: s.Uint32()},
 		Pipeline: s.shape.pipeline, Host: n, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, seed := range s.sequencers {

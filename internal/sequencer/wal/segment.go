@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,7 +14,7 @@ import (
 )
 
 // A segment is a sealed file (see files.go) that holds its salt (4 bytes) and the valid size of the
-// segment before it (8), followed by records. Numbers are little-endian. A record is:
+// segment before it (8), followed by records, and perhaps by zeros. Numbers are little-endian. A record is:
 //
 //	4  checksum of the next 33 bytes, salted
 //	4  checksum of the data
@@ -116,7 +117,7 @@ func (l *Log) startSegment(previous *segment) (*segment, error) {
 		return nil, fmt.Errorf("starting a segment: %w", err)
 	}
 	var closed vfs.File
-	closed, l.active = l.active, file
+	closed, l.active, l.zeroed = l.active, file, 0
 	l.mu.Lock()
 	l.segments = append(l.segments, next)
 	l.mu.Unlock()
@@ -124,4 +125,20 @@ func (l *Log) startSegment(previous *segment) (*segment, error) {
 		return next, nil
 	}
 	return next, closed.Close()
+}
+
+// zeroAhead follows the writing of a group that ends at an offset. If that has made the file longer, it adds zeros for
+// the next groups to replace. Their syncs then change no metadata, which spares the file system a commit of its journal.
+// journal/the-slowest-voter.md has what that gains.
+//
+// It doubles the bytes that are written. So it stops once groups are large, as they become on a disk that is short of bandwidth.
+func (l *Log) zeroAhead(end, groupBytes int64) {
+	const fewestGroups, smallestPart = 4, 4
+	ahead := min(l.options.ZeroBytes, end/smallestPart, l.options.SegmentBytes-end)
+	if end <= l.zeroed || ahead < fewestGroups*groupBytes {
+		return
+	}
+	l.zeroed, l.zeros = end+ahead, slices.Grow(l.zeros[:0], int(ahead))[:ahead]
+	clear(l.zeros)
+	_, _ = l.active.WriteAt(l.zeros, end) // nothing needs them, and a disk that is full must still take what fits
 }

@@ -1,6 +1,6 @@
 // Package wal keeps a sequencer's Raft log, hard state and snapshots on disk.
 //
-// The log is a run of numbered segment files that are only ever appended to. Each Save writes one
+// The log is a run of numbered segment files, in which no record is ever changed. Each Save adds one
 // group of records, closes it with a state record, and syncs. A group without its state record
 // never happened, so a crash leaves the log as it was after some Save. Replacing entries is done
 // by writing the new ones: a record for index i ends the log at i.
@@ -36,13 +36,15 @@ type Options struct {
 	CacheBytes int64
 	// KeepBytes is how much of the log before the base Trim leaves.
 	KeepBytes int64
+	// ZeroBytes is the most that a segment is filled with zeros ahead of its records.
+	ZeroBytes int64
 	// Salt is random. It goes into checksums, so that no entry's data can pass for a record.
 	Salt uint32
 }
 
 // DefaultOptions suits a busy cluster.
 func DefaultOptions(salt uint32) Options {
-	return Options{SegmentBytes: 64 << 20, CacheBytes: 64 << 20, KeepBytes: 512 << 20, Salt: salt}
+	return Options{SegmentBytes: 64 << 20, CacheBytes: 64 << 20, KeepBytes: 512 << 20, ZeroBytes: 1 << 20, Salt: salt}
 }
 
 // HardState is what Raft must remember besides the entries.
@@ -81,7 +83,9 @@ type Log struct {
 
 	// Only Save touches these.
 	active vfs.File
+	zeroed int64 // the size of active, or more if the disk had no room
 	buffer []byte
+	zeros  []byte
 	failed error
 
 	mu       sync.Mutex
@@ -148,6 +152,7 @@ func (l *Log) save(update Update) error {
 	if _, err := l.active.Write(buffer); err != nil {
 		return err
 	}
+	l.zeroAhead(current.size+int64(len(buffer)), int64(len(buffer)))
 	if err := l.active.SyncData(); err != nil {
 		return err
 	}

@@ -90,12 +90,23 @@ func change(w *world.World, log *wal.Log, m model) (model, error) {
 }
 
 func TestAFailureAtAnyStepLeavesTheLastOrTheInterruptedSave(t *testing.T) {
+	failAtAnyStep(t, small, 60)
+}
+
+func TestAFailureAtAnyStepAmongZeros(t *testing.T) {
+	zeroing := small
+	zeroing.SegmentBytes, zeroing.ZeroBytes = 30_000, 5000
+	failAtAnyStep(t, zeroing, 400)
+}
+
+func failAtAnyStep(t *testing.T, options wal.Options, steps int) {
+	t.Helper()
 	for seed := range uint64(100) {
 		w := world.New(seed, nil)
 		var log *wal.Log
 		var machine *world.Machine
 		machine = w.NewMachine("m", func() (err error) {
-			log, err = wal.Open(machine.Disk.FS(), "log", small)
+			log, err = wal.Open(machine.Disk.FS(), "log", options)
 			return err
 		})
 		var saved, tried model
@@ -107,7 +118,7 @@ func TestAFailureAtAnyStepLeavesTheLastOrTheInterruptedSave(t *testing.T) {
 			if !found.equal(saved) && !found.equal(tried) {
 				t.Fatalf("seed %d: found %v, want %v or %v", seed, found, saved, tried)
 			}
-			machine.Disk.FailAfter(w.IntN(60), world.Pick(w, world.ErrPowerLost, world.ErrSync, world.ErrFull))
+			machine.Disk.FailAfter(w.IntN(steps), world.Pick(w, world.ErrPowerLost, world.ErrSync, world.ErrFull))
 			tried = found
 			for err := error(nil); err == nil; {
 				saved = tried
@@ -245,6 +256,39 @@ func TestBytesBetweenEntriesSpanSegments(t *testing.T) {
 	}
 	if bytes := log.BytesBetween(entries+1, entries) + log.BytesBetween(entries, 1); bytes != 0 {
 		t.Error("nothing is", bytes, "bytes")
+	}
+}
+
+func TestFewSavesMakeTheFileLonger(t *testing.T) {
+	const saves = 2000
+	for size, most := range map[int]int{8 << 10: saves / 20, 300 << 10: saves} {
+		fs, grown, length := vfs.NewMem(), 0, int64(0)
+		log, err := wal.Open(fs, "log", wal.DefaultOptions(1))
+		for index := uint64(1); err == nil && index <= saves && length < 20<<20; index++ {
+			err = log.Save(wal.Update{Entries: []*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: make([]byte, size)}}})
+			if info, _ := fs.Stat("log/segment-0000000000000001"); info.Size() != length {
+				grown, length = grown+1, info.Size()
+			}
+		}
+		if zeros := length - log.Bytes(); err != nil || grown > most || most == saves && zeros > 0 {
+			t.Errorf("with entries of %d bytes the file grew %d times, and ends in %d zeros: %v", size, grown, zeros, err)
+		}
+	}
+}
+
+func TestDamageBeforeZerosIsFound(t *testing.T) {
+	fs := vfs.NewMem()
+	log, err := wal.Open(fs, "log", wal.DefaultOptions(1))
+	for index := uint64(1); err == nil && index <= 100; index++ {
+		err = log.Save(wal.Update{Entries: []*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: []byte("data")}}})
+	}
+	const path = "log/segment-0000000000000001"
+	if info, _ := fs.Stat(path); err != nil || info.Size() == log.Bytes() {
+		t.Fatal("the segment has no zeros:", err)
+	}
+	flip(t, fs, path, log.Bytes()-150) // in the last group but one
+	if _, err := wal.Open(fs, "log", wal.DefaultOptions(2)); !errors.Is(err, wal.ErrDamaged) {
+		t.Fatal(err)
 	}
 }
 

@@ -115,7 +115,7 @@ func (d *Disk) LosePower() {
 		written := readFile(before, path)
 		kept := readFile(after, path)
 		_, missing := after.Stat(path)
-		if _, noFolder := after.Stat(after.PathDir(path)); noFolder != nil || bytes.Equal(kept, written) || !bytes.HasPrefix(written, kept) {
+		if _, noFolder := after.Stat(after.PathDir(path)); noFolder != nil || bytes.Equal(kept, written) || !onlyAdded(written, kept) {
 			continue
 		}
 		if missing != nil {
@@ -125,14 +125,32 @@ func (d *Disk) LosePower() {
 			}
 			continue
 		}
-		for start := len(kept); start < len(written); start += sectorSize {
-			if d.world.Chance(survival) {
-				kept = append(append(kept, make([]byte, start-len(kept))...), written[start:min(start+sectorSize, len(written))]...)
+		start := 0
+		for start < len(kept) && kept[start] == written[start] {
+			start++
+		}
+		for ; start < len(written); start += sectorSize {
+			if end := min(start+sectorSize, len(written)); d.world.Chance(survival) {
+				kept = append(kept, make([]byte, max(0, end-len(kept)))...)
+				copy(kept[start:end], written[start:])
 			}
 		}
 		writeFile(after, path, kept)
 	}
 	d.files = after
+}
+
+// onlyAdded reports whether a file has been changed only past its end, or where it had zeros.
+func onlyAdded(written, kept []byte) bool {
+	if len(written) < len(kept) {
+		return false
+	}
+	for i, b := range kept {
+		if b != 0 && b != written[i] {
+			return false
+		}
+	}
+	return true
 }
 
 // Image is a copy of a disk.
