@@ -28,6 +28,9 @@ func (t trial) newGroup(dir string) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
+	if dir, err = filepath.Abs(dir); err != nil { // the nodes start in another folder
+		return nil, err
+	}
 	size := local.Size{identity.Sequencer: t.sequencers, identity.Store: t.stores, identity.Gateway: 1, identity.Worker: 1}
 	cluster, err := local.Create(filepath.Join(dir, "cluster"), size, 0, identity.Options{Shards: shardsPerStore * t.stores, NoCgroups: true})
 	if err != nil {
