@@ -11,6 +11,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [a-run-on-separate-machines](a-run-on-separate-machines.md) | What does a run cost there, and what does the loss of a zone? |
 | [where-the-time-goes](where-the-time-goes.md) | At the brief's size on separate machines, where does a run's time go, and why are the last runs last? |
 | [repair-and-the-feed](repair-and-the-feed.md) | How do many stores catch up from one follower, without slowing commits? |
+| [the-slowest-voter](the-slowest-voter.md) | Why were commits twice as slow after a zone was lost, and what makes the log's sync cheaper? |
+| [copies-beside-commits](copies-beside-commits.md) | What made staging and reads wait for copies of shards? |
 | [room-under-p99](room-under-p99.md) | How many commits may optional holds park? |
 | [a-cheaper-mark](a-cheaper-mark.md) | What keeps commit p99 over 100 ms at 60,000 runs a second? |
 | [the-leaders-memory](the-leaders-memory.md) | What do allocation, the collector and page tables cost the leader? |

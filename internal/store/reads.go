@@ -34,15 +34,7 @@ func (s *server) handle() {
 	serve(s, storeapi.Inline, (*replica.Replica).Inline)
 	serve(s, storeapi.Audit, (*replica.Replica).Audit)
 	serve(s, storeapi.State, (*replica.Replica).State)
-	serve(s, storeapi.Fetch, (*replica.Replica).Fetch)
-	serve(s, storeapi.Copy, func(r *replica.Replica, request *pb.CopyRequest) (*pb.CopyReply, error) {
-		page, err := r.Copy(request)
-		if err == nil {
-			s.shards[request.Shard].copiedAt.Store(time.Now().UnixNano())
-			page.Rest = s.throttle.notePage(time.Now())
-		}
-		return page, err
-	})
+	s.serveCopies()
 	s.stager.handle()
 }
 

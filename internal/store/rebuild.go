@@ -254,7 +254,7 @@ func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild pass,
 	if err != nil {
 		return false, err
 	}
-	if lacking, err := s.fetch(ctx, missing, counting(&s.steps.catchUp, s.ifRoom(canWait, r.Restore))); err != nil {
+	if lacking, err := s.fetch(ctx, missing, counting(&s.steps.catchUp, s.fetched.inTurns(s.ifRoom(canWait, r.Restore)))); err != nil {
 		return false, err
 	} else if len(lacking) > 0 {
 		return false, fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)

@@ -48,7 +48,8 @@ type space struct {
 	unmeasured atomic.Int64 // bytes written since it was last asked
 	unsynced   atomic.Int64 // bytes of rows that may not be on it yet
 	haltedAt   atomic.Int64 // when a stretch of the log last did not fit, in Unix nanoseconds
-	bodies     sync.Mutex   // held from finding room for pieces until they are written
+	promised   atomic.Int64 // bytes of pieces that have found room, and are being written
+	promising  sync.Mutex   // held from finding room for pieces until it is promised
 
 	use atomic.Pointer[replica.Use] // as the last scrub found it, or nil
 }
@@ -91,7 +92,7 @@ func (s *server) checkRoom(bytes int, n need) error {
 		return nil
 	}
 	usage, err := s.disk.GetDiskUsage(s.node.Dir)
-	left := int64(usage.AvailBytes) - int64(disk.Spare(usage)) - s.unsynced.Load()
+	left := int64(usage.AvailBytes) - int64(disk.Spare(usage)) - s.unsynced.Load() - s.promised.Load()
 	if n == mayFree {
 		left += int64(disk.Spare(usage))/2 + s.disk.Reserved()
 	}
@@ -120,11 +121,21 @@ func (s *server) lacking() (bytes uint64, known bool) {
 // ifRoom returns write, made to fail unless there is room for the pieces.
 func (s *server) ifRoom(n need, write func([]*pb.Piece) error) func([]*pb.Piece) error {
 	return func(pieces []*pb.Piece) error {
-		s.bodies.Lock()
-		defer s.bodies.Unlock()
-		if err := s.checkRoom((&pb.Pieces{Pieces: pieces}).SizeVT(), n); err != nil {
+		bytes := (&pb.Pieces{Pieces: pieces}).SizeVT()
+		if err := s.promiseRoom(bytes, n); err != nil {
 			return err
 		}
+		defer s.promised.Add(-int64(bytes))
 		return write(pieces)
 	}
+}
+
+func (s *server) promiseRoom(bytes int, n need) error {
+	s.promising.Lock()
+	defer s.promising.Unlock()
+	err := s.checkRoom(bytes, n)
+	if err == nil {
+		s.promised.Add(int64(bytes))
+	}
+	return err
 }

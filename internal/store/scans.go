@@ -9,11 +9,11 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// newScanners returns readers for scans alone. They take half of the cores at most, so no other read waits behind one.
-func newScanners(s *server) *readers {
-	scanners := newReaders(s)
-	scanners.limit, scanners.wanted = max(1, goruntime.Cores/2), s.readers.wanted
-	return scanners
+// newBulkReaders returns readers for scans alone, or for copies. They take half of the cores at most, so no other read waits behind one.
+func newBulkReaders(s *server) *readers {
+	bulk := newReaders(s)
+	bulk.limit, bulk.wanted = max(1, goruntime.Cores/2), s.readers.wanted
+	return bulk
 }
 
 func (s *server) serveScans() {

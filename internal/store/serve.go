@@ -40,7 +40,9 @@ type server struct {
 	metrics  *metrics
 	readers  *readers
 	scanners *readers
+	copiers  *readers
 	stager   *stager
+	fetched  turns // for writing what is copied from peers
 	brake    brake
 	steps    steps
 	throttle copyThrottle
@@ -76,7 +78,7 @@ func Serve(stop context.Context, n *node.Node) error {
 	defer s.disk.Release()
 	s.metrics = newMetrics(s)
 	s.readers, s.stager = newReaders(s), newStager(s)
-	s.scanners = newScanners(s)
+	s.scanners, s.copiers = newBulkReaders(s), newBulkReaders(s)
 	s.handle()
 	if err := n.Listen(); err != nil {
 		return err

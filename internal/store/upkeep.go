@@ -19,9 +19,8 @@ import (
 const (
 	// Background work is looked for on one beat, so that an idle store wakes once for all of it.
 	beat = 250 * time.Millisecond
-	// Each flush adds to the work of compaction, so they are syncInterval apart. A shard that is moving
-	// waits for its replicas to sync, and then they come every movingSyncInterval.
-	syncInterval, movingSyncInterval = 5 * time.Second, time.Second
+	// Each flush adds to the work of compaction, so they are syncInterval apart, or urgentSyncInterval while something waits for one.
+	syncInterval, urgentSyncInterval = 5 * time.Second, time.Second
 	repairInterval                   = 500 * time.Millisecond
 	// tidyInterval is the pause between passes that collect garbage. Every checkInterval one also reads all data.
 	tidyInterval  = 15 * time.Second
@@ -43,12 +42,14 @@ func onBeat(ctx context.Context, interval time.Duration) bool {
 
 // persist keeps the durable indexes moving, and deletes data that was set aside once it is all replaced.
 func (s *server) persist(ctx context.Context, r *replica.Replica) {
-	for synced, replaced := time.Now(), false; onBeat(ctx, movingSyncInterval); {
-		moving := slices.ContainsFunc(s.config().Shards, func(shard *pb.Shard) bool { return len(shard.Joining)+len(shard.Leaving) > 0 })
+	moves := awaitedMoves{s.node.Name, map[uint32]moveStep{}}
+	for synced, replaced := time.Now(), false; onBeat(ctx, urgentSyncInterval); {
+		config := s.config() // first, so that what was heard is no older
+		awaited := moves.awaitSync(config, s.link.Load().Heard().Index, r.Progress(), r.IsPartial)
 		whole := s.ready.Load() && len(r.Progress()) > 0
 		// Only what has been synced can be collected, so a disk that lacks room is synced sooner.
 		unsynced := s.unsynced.Load()
-		if time.Since(synced) < syncInterval && !moving && s.room() == disk.Fine || s.complain("syncing", r.Sync()) {
+		if time.Since(synced) < syncInterval && !awaited && s.room() == disk.Fine || s.complain("syncing", r.Sync()) {
 			continue
 		}
 		s.unsynced.Add(-unsynced)
@@ -78,7 +79,7 @@ func (s *server) repair(ctx context.Context, r *replica.Replica) {
 		s.complain("writing a checkpoint", r.Checkpoint())
 		findings := r.Condition().Findings
 		damaged := r.Damaged()
-		lacking, err := s.fetch(ctx, damaged, s.ifRoom(canWait, r.Restore))
+		lacking, err := s.fetch(ctx, damaged, s.fetched.inTurns(s.ifRoom(canWait, r.Restore)))
 		if s.complain("repairing bodies", err) {
 			continue
 		}

@@ -39,20 +39,27 @@ func NewFeed(request *pb.FeedRequest, reply *pb.FeedReply) (*Feed, error) {
 // Apply rolls the feed's shards forward, skipping what each has applied already. If pieces are missing
 // it stops before them and returns them: Stage those, and call it again with the same feed.
 func (r *Replica) Apply(feed *Feed) (missing []*pb.Piece, err error) {
+	for more := true; more && len(missing) == 0 && err == nil; {
+		more, missing, err = r.applyStep(feed)
+	}
+	return missing, err
+}
+
+// stepRecords is about how many records are applied under one hold of the lock. The shards that serve then wait
+// only a few milliseconds for one that is catching up.
+const stepRecords = 512
+
+func (r *Replica) applyStep(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 	if err := r.settlePast(overdue * r.deferLimit); err != nil {
-		return nil, err
+		return false, nil, err
 	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	if err := r.checkFollows(feed); err != nil {
-		return nil, err
+		return false, nil, err
 	}
 	r.skipFailed(feed)
-	for more := true; more && len(missing) == 0 && err == nil; {
-		a := r.newApplier(feed)
-		more, missing, err = a.run(feed)
-	}
-	return missing, err
+	return r.newApplier(feed).run(feed)
 }
 
 // An applier turns some entries of the log into one batch of rows, and Replica.listed.
@@ -82,7 +89,9 @@ type applier struct {
 func (r *Replica) newApplier(feed *Feed) *applier {
 	count, expected := len(r.shards), 0
 	for _, entry := range feed.entries {
-		expected += 2 * len(entry.batch.Records)
+		if expected += 2 * len(entry.batch.Records); expected >= 2*stepRecords {
+			break
+		}
 	}
 	a := &applier{
 		Replica: r, moved: make([]*position, count), targets: make([]*shard, count), row: change{Entry: &pb.Entry{}},
@@ -102,14 +111,14 @@ func (r *Replica) newApplier(feed *Feed) *applier {
 	return a
 }
 
-// run applies entries until the feed ends, pieces are missing, or it has filed a chunk. Later entries
+// run applies entries until the feed ends, pieces are missing, a step is full, or it has filed a chunk. Later entries
 // may publish that chunk and read its rows, so they must wait for the next batch.
 func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 	if cmp.Or(a.moved...) == nil {
 		return false, nil, nil
 	}
 	a.batch = a.db.NewBatch()
-	for len(feed.entries) > 0 && !more {
+	for records := 0; len(feed.entries) > 0 && !more; {
 		entry := feed.entries[0]
 		if missing, err = a.locatePieces(feed.entries[:1]); len(missing) > 0 {
 			missing, err = a.locatePieces(feed.entries)
@@ -121,7 +130,8 @@ func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 		if err != nil {
 			break
 		}
-		feed.entries = feed.entries[1:]
+		feed.entries, records = feed.entries[1:], records+len(entry.batch.Records)
+		more = more || records >= stepRecords && len(feed.entries) > 0
 	}
 	if err != nil {
 		// The entries taken so far are lost with the batch, so the feed must not be used again.

@@ -24,6 +24,8 @@ type staged struct {
 	mutex            sync.Mutex
 	young, old       map[pieceID]location
 	youngEnd, oldEnd location // the place after each generation's last record
+	// awaitingRows has where each rewrite begins that is synced and has yet to get its rows, in order.
+	awaitingRows []location
 }
 
 func newStaged() staged {
@@ -85,6 +87,9 @@ func (r *Replica) indexStaged() (indexed location, err error) {
 	r.staged.mutex.Lock()
 	defer r.staged.mutex.Unlock()
 	r.staged.old, r.staged.oldEnd, r.staged.young = r.staged.young, r.staged.youngEnd, map[pieceID]location{}
+	if len(r.staged.awaitingRows) > 0 {
+		r.staged.oldEnd = r.staged.awaitingRows[0]
+	}
 	return indexed, nil
 }
 
@@ -133,15 +138,13 @@ func (r *Replica) rewrite(table byte, pieces []*pb.Piece) error {
 	if err := r.CheckPieces(pieces); err != nil || len(pieces) == 0 {
 		return err
 	}
-	// Holding appending keeps the segment from being counted as finished before the rows exist.
-	r.appending.Lock()
-	defer r.appending.Unlock()
-	locations, err := r.segments.append(pieces)
+	locations, done, err := r.appendAheadOfRows(pieces)
 	if err != nil {
 		return err
 	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	defer done()
 	// A deferred row would otherwise come later, and point at the old copy again.
 	for _, piece := range pieces {
 		if err := r.reveal(idOf(piece).key(tablePieces)); err != nil {
@@ -149,16 +152,32 @@ func (r *Replica) rewrite(table byte, pieces []*pb.Piece) error {
 		}
 	}
 	batch := r.db.NewBatch()
-	r.staged.mutex.Lock()
 	for i, piece := range pieces {
 		if r.shards[piece.Shard].at.Load() != nil {
 			_ = batch.Set(idOf(piece).key(table), locations[i].encode(), nil)
 		}
 		r.damage.remove(idOf(piece))
-		r.staged.youngEnd = locations[i].end()
 	}
-	r.staged.mutex.Unlock()
 	return r.commit(batch)
+}
+
+// appendAheadOfRows syncs pieces. Their segment is not counted as finished until done is called.
+// Staging can go on meanwhile, and so never waits for whoever writes rows.
+func (r *Replica) appendAheadOfRows(pieces []*pb.Piece) (locations []location, done func(), err error) {
+	r.appending.Lock()
+	defer r.appending.Unlock()
+	if locations, err = r.segments.append(pieces); err != nil {
+		return nil, nil, err
+	}
+	s, start := &r.staged, location{segment: locations[0].segment, offset: locations[0].offset}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.awaitingRows, s.youngEnd = append(s.awaitingRows, start), locations[len(locations)-1].end()
+	return locations, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.awaitingRows = slices.DeleteFunc(s.awaitingRows, func(at location) bool { return at == start })
+	}, nil
 }
 
 // locate finds a piece, staged or committed. It looks in the order in which pieces move, so it misses none.

@@ -47,3 +47,25 @@ func (r *Replica) IndexBytes() (total uint64) {
 	}
 	return total
 }
+
+// StepRecords is about how many records ApplyStep takes.
+const StepRecords = stepRecords
+
+// ApplyStep does what Apply does under one hold of the lock.
+func (r *Replica) ApplyStep(feed *Feed) (more bool, err error) {
+	more, _, err = r.applyStep(feed)
+	return more, err
+}
+
+// WhileWritingRows holds the lock for rows during a call, as applying the log or a copy does.
+func (r *Replica) WhileWritingRows(call func()) {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	call()
+}
+
+// FinishedBefore does a Sync's part for staged pieces, in WhileWritingRows. A scrub may remove the segments before the one that it returns.
+func (r *Replica) FinishedBefore() (segment uint32, err error) {
+	indexed, err := r.indexStaged()
+	return indexed.segment, err
+}

@@ -84,7 +84,7 @@ type Replica struct {
 	filterWords            int64 // guarded by writing: the most for each shard
 
 	caching   sync.Mutex     // the mutex of every shard's currents; no other is taken under it
-	appending sync.Mutex     // held from writing pieces until they can be found; taken before writing
+	appending sync.Mutex     // held from writing pieces until staged knows of them; never with writing, which commits must not wait for
 	writing   sync.Mutex     // held by whoever writes rows
 	indexed   location       // guarded by writing: as in StoreState
 	dirty     bool           // guarded by writing: there is something for Sync to do
