@@ -93,6 +93,11 @@ await assert.rejects(cluster.start("touch x", { dry_run: true } as object), /no 
 await assert.rejects(cluster.start("touch x", { autoApply: { checks: ["false"] } } as object), /no option "checks"/);
 await assert.rejects(cluster.apply(draft.id, { depends: "dep" } as object), /depends must be an array/);
 await assert.rejects(cluster.importFiles({ x: "" }, { dryRun: true } as object), /no option "dryRun"/);
+const map = new Map([["x", "1"]]) as never;
+await assert.rejects(cluster.importFiles(map), /files to import must be an object/);
+await assert.rejects(cluster.start("touch x", { env: map }), /env must be an object/);
+await assert.rejects(cluster.start("touch x", map), /options of a run must be an object/);
+await assert.rejects(cluster.campaign("mapped").start([{ command: "touch x", env: map }]), /env must be an object/);
 await assert.rejects(cluster.api.run({ spec: { command: ["touch", "x"], dry_run: true } } as object), /no option "dry_run"/);
 await assert.rejects(cluster.start("touch x", { timeoutMs: -1 }), /timeout_ms/);
 await assert.rejects(Cluster.fromEnvironment({ history: "another" }).head(), HistoryChanged);

@@ -5,6 +5,7 @@ import { pipeline } from "node:stream/promises";
 import { createGzip } from "node:zlib";
 
 import type { Calls } from "./calls.js";
+import { checkObject } from "./checks.js";
 import { type Campaign as CampaignStatus, ControlCampaignRequest_Action as Action, type StartCampaignResult } from "./gen/branchyard/v1/campaign_pb.js";
 import { argv, type Command, type RunOptions, toSpec } from "./spec.js";
 import type { Abortable } from "./transport.js";
@@ -81,7 +82,8 @@ export class Campaign {
 async function* lines(runs: Iterable<CampaignRun> | AsyncIterable<CampaignRun>): AsyncGenerator<string> {
   let text = "";
   for await (const run of runs) {
-    const line = typeof run === "object" && "command" in run ? run : { command: run };
+    const line: Exclude<CampaignRun, Command> = typeof run === "object" && "command" in run ? run : { command: run };
+    if (line.env !== undefined && line.env !== null) checkObject("env", line.env);
     text += `${JSON.stringify({ ...line, command: argv(line.command) })}\n`;
     if (text.length >= 1 << 16) {
       yield text;

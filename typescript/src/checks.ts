@@ -1,9 +1,16 @@
 // What the compiler would refuse, for callers in plain JavaScript. A guard that was misspelt and ignored could land what was not meant to.
 import { type DescField, type DescMessage, ScalarType } from "@bufbuild/protobuf";
 
+/** Refuses what keeps its entries elsewhere than in its own properties, as a Map or a promise does, and so would seem empty. */
+export function checkObject(what: string, value: unknown): void {
+  if (Object.prototype.toString.call(value) !== "[object Object]" || Symbol.iterator in (value as object)) {
+    throw new TypeError(`${what} must be an object of names and values, as Object.fromEntries makes`);
+  }
+}
+
 /** Refuses options that have another name than these. */
 export function checkNames(what: string, options: object, names: readonly string[]): void {
-  if (typeof options !== "object" || Array.isArray(options)) throw new TypeError(`the options of ${what} must be an object`);
+  checkObject(`the options of ${what}`, options);
   const unknown = Object.keys(options).find((name) => !names.includes(name));
   if (unknown !== undefined) throw new TypeError(`${what} has no option ${JSON.stringify(unknown)}`);
 }
@@ -28,6 +35,7 @@ export function checkMessage(what: string, schema: DescMessage, init: object): v
 function checkField(field: DescField, value: unknown): void {
   const name = field.localName;
   if (field.fieldKind === "list" && !Array.isArray(value)) throw new TypeError(`${name} must be an array`);
+  if (field.fieldKind === "map") checkObject(name, value);
   const items: unknown[] = field.fieldKind === "list" || field.fieldKind === "map" ? Object.values(value as object) : [value];
   for (const item of items) {
     if (field.message) checkMessage(name, field.message, item as object);

@@ -1,7 +1,7 @@
 // What a caller says about a run.
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 
-import { checkMessage } from "./checks.js";
+import { checkMessage, checkObject } from "./checks.js";
 import { type RunSpec, RunSpecSchema } from "./gen/branchyard/v1/run_pb.js";
 
 /** An array is a program and its arguments. A string is given to `sh -c`. */
@@ -19,9 +19,11 @@ export function argv(command: Command): string[] {
   return typeof command === "string" ? ["sh", "-c", command] : [...command];
 }
 
-export function toSpec({ env = {}, repairCommand = [], ...fields }: RunOptions, command: Command = []): RunSpec {
+export function toSpec(options: RunOptions, command: Command = []): RunSpec {
+  checkObject("the options of a run", options);
+  const { env = {}, repairCommand = [], ...fields } = options;
   if ("command" in fields) throw new TypeError('a run has no option "command"');
-  if (typeof env !== "object" || Array.isArray(env)) throw new TypeError("env must be an object of names and values");
+  checkObject("env", env);
   const pairs = Object.entries(env).map(([name, value]) => `${name}=${value}`);
   const init = { ...fields, command: argv(command), repairCommand: argv(repairCommand), env: pairs };
   checkMessage("a run", RunSpecSchema, init);

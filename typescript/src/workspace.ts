@@ -2,7 +2,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 
 import { newId } from "./calls.js";
-import { checkNames } from "./checks.js";
+import { checkNames, checkObject } from "./checks.js";
 import { ClusterError } from "./errors.js";
 import type {
   Commit, Entry, File, FileDiff, ImportFileSchema, ImportRequestSchema, ImportResult,
@@ -99,6 +99,7 @@ export function importFiles(transport: Transport, contents: Readonly<Record<stri
 
 /** Deletions come before the files that take their place. */
 function pieces(contents: Readonly<Record<string, Content>>): MessageInitShape<typeof ImportFileSchema>[] {
+  checkObject("the files to import", contents);
   const entries = Object.entries(contents);
   if (entries.some(([path]) => path === "")) throw new TypeError("a file to import has an empty path");
   const deletions = entries.filter(([, content]) => content === null).map(([path]) => ({ path, delete: true }));
