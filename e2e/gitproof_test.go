@@ -71,6 +71,11 @@ var proofCases = map[string]string{
 	"a renamed review": `review new 'seq 30 > seven; branchyard counter add n 1'; r merge --no-edit run/new; commit 'mv seven eight'; by import r
 		is 1 by counter get n; fails already by apply new; is 'a b eight' by ls
 		review old 'seq 50 90 > nine'; by apply old; r switch run/old; commit 'mv nine ten'; fails already_done by import r`,
+	"a rejected review and a similar file": `review no 'seq 30 > seven; branchyard counter add n 1'; r merge --no-edit run/no; r revert --no-edit HEAD
+		commit 'seq 31 > eight'; by import r; is 0 by counter get n`,
+	"a review whose revert is reverted": `review fix 'seq 30 > seven; branchyard counter add n 1'; r merge --no-edit run/fix
+		for n in 0 1 1 1; do r revert --no-edit HEAD; by import r; is $n by counter get n; done
+		is 'a b seven' by ls; fails already by apply fix`,
 	"an export that was purged": `land 'echo s > secret; echo 1 > b'; by export --git r; r merge --ff-only branchyard
 		FILTER_BRANCH_SQUELCH_WARNING=1 r filter-branch --index-filter 'git rm -q --cached --ignore-unmatch secret' main
 		fails 'other files' by import r; land 'rm secret; echo 1 > c'; by import r --base HEAD^

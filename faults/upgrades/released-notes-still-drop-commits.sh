@@ -5,6 +5,7 @@
 # Breaks: import --help on the commits under a --base.
 # Cause: the fixes rest on parts and on `picked`, which old imports lack, and an old note is not held in doubt (gitbridge/parts.go, notes.go). Read.
 # Repeats: 3 of 3 each. CONTROL=1 upgrades first.
+# Other cases: pick
 . "$(dirname "$0")/../lib.sh"
 NEW=$BY; [ -n "${CONTROL:-}" ] || BY=${BY_06:?}
 up; must git init me; mkdir me/web; echo 0 >me/web/a; commit me First; must by import me; must by tenant set web --write-prefix web

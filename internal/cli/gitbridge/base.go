@@ -270,6 +270,7 @@ func (i *importer) newNote(bases []string) (n note, err error) {
 		}
 	}
 	if i.options.Base != "" && len(bases) == 1 {
+		n.Judged = true
 		if n.Picked, err = i.isPick(bases[0]); err != nil {
 			return n, err
 		} else if n.Picked {

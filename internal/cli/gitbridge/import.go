@@ -198,12 +198,16 @@ func (i *importer) readWorkspace(cluster *client.Client) (err error) {
 		}
 		i.submodules = last.submodules()
 	}
-	i.attributes, err = i.loadAttributes(i.head, dir, i.files)
-	return err
+	if i.attributes, err = i.loadAttributes(i.head, dir, i.files); err != nil {
+		return err
+	}
+	return errors.Join(i.addOldParts(), i.markOldPicks())
 }
 
 // privateSpace is for the notes of a tenant that may write only part of the directory. Nobody else relies on those.
-func (i *importer) privateSpace() string { return "private/" + i.rules.Tenant.Name + "/" }
+func (i *importer) privateSpace() string { return privateSpaceOf(i.rules.Tenant.Name) }
+
+func privateSpaceOf(tenant string) string { return "private/" + tenant + "/" }
 
 func (i *importer) checkReadable(path string) error {
 	if path = within(i.options.Prefix, path); !i.rules.CanRead(path) {

@@ -93,7 +93,11 @@ type mentioner struct {
 
 // eachMention visits those in the revision's commits since the bases that have some trailer, oldest first.
 func (i *importer) eachMention(bases []string, trailer string, visit func(*mentioner, mention) error) error {
-	ids, err := i.repo.revList(i.revision, bases, "--topo-order", "--reverse", "--fixed-strings", "--grep="+trailer)
+	return i.eachMentionIn(i.revision, bases, trailer, visit)
+}
+
+func (i *importer) eachMentionIn(revision string, bases []string, trailer string, visit func(*mentioner, mention) error) error {
+	ids, err := i.repo.revList(revision, bases, "--topo-order", "--reverse", "--fixed-strings", "--grep="+trailer)
 	if err != nil {
 		return err
 	}

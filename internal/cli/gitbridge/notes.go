@@ -32,6 +32,8 @@ type note struct {
 	Roots []string `json:"roots,omitempty"`
 	// Picked says that the workspace lacked the base, which Needs then names.
 	Picked bool `json:"picked,omitempty"`
+	// Judged says that the import had --base, and has asked whether it was a pick. Those of release 0.6 did not.
+	Judged bool `json:"judged,omitempty"`
 	// Export is the newest export that the revision descends from.
 	Export string `json:"export,omitempty"`
 	// Local are the paths that the import wrote with the workspace's own content, where git stores another.

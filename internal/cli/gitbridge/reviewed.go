@@ -15,24 +15,36 @@ import (
 // reviewedKey begins access.ReviewedTrailer.
 const reviewedKey = "Reviewed-Run: "
 
-var committerTime = regexp.MustCompile(`(?m)^committer .*> (\d+) `)
+var (
+	committerTime  = regexp.MustCompile(`(?m)^committer .*> (\d+) `)
+	revertedCommit = regexp.MustCompile(`This reverts commit ([0-9a-f]{40,64})`)
+)
 
 // reviewedTrailers names the runs whose review commits a plan lands, so that their changes land once and whole.
 func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 	var trailers strings.Builder
 	reviews := map[string]bool{}
-	err := i.eachMention(bases, runTrailer, func(c *mentioner, m mention) error {
-		committed := committerTime.FindSubmatch(c.raw)
-		if !m.isReview() || !c.isCopy || committed == nil {
-			return nil
+	name := func(isRevived bool) func(*mentioner, mention) error {
+		return func(c *mentioner, m mention) error {
+			committed := committerTime.FindSubmatch(c.raw)
+			if !m.isReview() || !c.isCopy || committed == nil || isRevived && reviews[c.id] {
+				return nil
+			}
+			landedBy, stands, err := i.judgeReview(c, p)
+			if isRevived { // if its run has ever landed, only the files come back
+				landedBy = access.NoReviewedFiles
+			}
+			if when, _ := strconv.ParseInt(string(committed[1]), 10, 64); stands { // too large a number gives the largest
+				fmt.Fprintf(&trailers, access.ReviewedTrailer, m.run, when, landedBy)
+				reviews[c.id] = true
+			}
+			return err
 		}
-		landedBy, stands, err := i.judgeReview(c, p)
-		if when, _ := strconv.ParseInt(string(committed[1]), 10, 64); stands { // too large a number gives the largest
-			fmt.Fprintf(&trailers, access.ReviewedTrailer, m.run, when, landedBy)
-			reviews[c.id] = true
-		}
-		return err
-	})
+	}
+	err := i.eachMention(bases, runTrailer, name(false))
+	if err == nil {
+		err = i.eachRevived(bases, name(true))
+	}
 	if len(reviews) == 0 || err != nil {
 		return "", err
 	}
@@ -41,6 +53,32 @@ func (i *importer) reviewedTrailers(bases []string, p *plan) (string, error) {
 		trailers.WriteString(access.OtherCommitsTrailer)
 	}
 	return trailers.String(), err
+}
+
+// eachRevived visits the mentions in the commits whose reverts the revision has reverted since the bases. They may be older than those.
+func (i *importer) eachRevived(bases []string, visit func(*mentioner, mention) error) error {
+	ids, err := i.repo.revList(i.revision, bases, "--fixed-strings", "--grep=This reverts commit ")
+	steps := map[string]int{} // from a new commit
+	for ; err == nil && len(ids) > 0; ids = ids[1:] {
+		var raw []byte
+		if raw, err = i.objects.read(ids[0]); err != nil {
+			return err
+		}
+		for _, named := range revertedCommit.FindAllSubmatch(raw, -1) {
+			id := string(named[1])
+			if isHeld, err := i.repo.holds(i.revision, id); err != nil {
+				return err
+			} else if isHeld && steps[id] < 2 && steps[id] <= steps[ids[0]] {
+				steps[id], ids = steps[ids[0]]+1, append(ids, id)
+			}
+		}
+		if steps[ids[0]] < 2 {
+			continue
+		}
+		parents, errParents := i.repo.parents(ids[0])
+		err = errors.Join(errParents, i.eachMentionIn(ids[0], parents[:min(1, len(parents))], runTrailer, visit))
+	}
+	return err
 }
 
 // judgeReview returns the version by which a review's run may have landed with no harm to the plan, and whether the
@@ -88,14 +126,58 @@ func (i *importer) followRenames(review string, changes map[string]pathChange, t
 		return changes, nil
 	}
 	targets, moved := map[string]string{}, maps.Clone(changes)
-	err := i.repo.addRenames(targets, review, i.revision)
+	if err := i.repo.addRenames(targets, review, i.revision); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(targets, func(path, _ string) bool { return !isGone(path) })
+	renamed, err := i.renamedSince(review, slices.Collect(maps.Keys(targets)))
 	for path, target := range targets {
-		if isGone(path) {
+		if renamed[path] {
 			moved[target] = changes[path]
 			delete(moved, path)
 		}
 	}
 	return moved, err
+}
+
+// renamedSince finds those of some paths that one commit after a review has renamed. A file that one commit deletes is
+// not renamed by another that adds a similar one.
+func (i *importer) renamedSince(review string, paths []string) (map[string]bool, error) {
+	const pathsPerCommand = 200
+	renamed, seen := map[string]bool{}, map[string]bool{}
+	for some := range slices.Chunk(paths, pathsPerCommand) {
+		later, err := i.repo.revList(i.revision, []string{review}, append([]string{"--ancestry-path", "--full-history", "--"}, some...)...)
+		for ; err == nil && len(later) > 0; later = later[1:] {
+			if commit := later[0]; !seen[commit] {
+				seen[commit], err = true, i.addRenamedBy(renamed, commit, review)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return renamed, nil
+}
+
+// addRenamedBy adds the paths that a commit has renamed, as seen from each of its parents that has a review.
+func (i *importer) addRenamedBy(renamed map[string]bool, commit, review string) error {
+	parents, err := i.repo.parents(commit)
+	sides, counts := 0, map[string]int{}
+	for n := 0; err == nil && n < len(parents); n++ {
+		var has bool
+		if has, err = i.repo.isAncestor(review, parents[n]); !has {
+			continue
+		}
+		targets := map[string]string{}
+		sides, err = sides+1, i.repo.addRenames(targets, parents[n], commit)
+		for path := range targets {
+			counts[path]++
+		}
+	}
+	for path, count := range counts {
+		renamed[path] = renamed[path] || count == sides
+	}
+	return err
 }
 
 // keeps reports whether the revision's entry at a path has any of a review's change, so that git's revert would alter it.

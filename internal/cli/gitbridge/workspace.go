@@ -20,7 +20,9 @@ type workspace struct {
 	caller *api.Caller
 	// rules are those of the token, or of the tenant that it acts as.
 	rules access.Rules
-	head  uint64
+	// tenants are those that the token may see.
+	tenants []*api.Tenant
+	head    uint64
 	// prefix is the directory that is the top of the git repository, or "" for the root.
 	prefix string
 	// origins are the clusters whose backups it was restored from, and continued those whose archives.
@@ -38,14 +40,12 @@ func connect(ctx context.Context, cluster *client.Client, tenant, prefix string)
 	if w.rules.Operator = w.caller.Operator && tenant == ""; tenant == "" {
 		tenant = w.caller.Tenant
 	}
-	tenants, err := cluster.Tenants(ctx)
-	if err != nil {
+	if w.tenants, err = cluster.Tenants(ctx); err != nil {
 		return nil, err
 	}
 	w.rules.Tenant = &api.Tenant{Name: tenant}
-	for _, known := range tenants {
-		if known.Name == tenant {
-			access.UnquoteSettings(known)
+	for _, known := range w.tenants {
+		if access.UnquoteSettings(known); known.Name == tenant {
 			w.rules.Tenant = known
 		}
 	}
