@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/worker/images"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/workspace/image"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -32,6 +33,9 @@ func (w *worker) useImage(ctx context.Context, name string, command *sandbox.Com
 		unpacked, release, useErr := w.images.Use(ctx, named.Digest, imageSource{w, command.Tenant})
 		if useErr == nil {
 			command.Rootfs, command.IsImage, command.ImageEnv = unpacked.Root, true, unpacked.Env
+			if !slices.ContainsFunc(slices.Concat(command.Argv, command.Env), images.NamesCache) { // which asks for the shared one
+				command.ColdCache = command.ColdCache || unpacked.UsesCache()
+			}
 			return release, nil
 		}
 		// The name may have been given to another image meanwhile.

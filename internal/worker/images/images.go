@@ -27,6 +27,9 @@ type Unpacked struct {
 	Root string
 	// Env holds NAME=VALUE pairs.
 	Env []string
+
+	scanned   sync.Once
+	usesCache bool
 }
 
 // Cache holds the images of one worker. It is safe for concurrent use.
