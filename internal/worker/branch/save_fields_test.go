@@ -25,7 +25,8 @@ var notCarried = map[string]string{
 	"it is this process's own": `Branch.ctx Branch.world Branch.mu Branch.moving Branch.verdict Branch.releaseCalls Branch.mirror
 		Branch.notices Branch.space data.space caller.program caller.mayUnlock caller.interruptible Branch.disturbances
 		view.snapshot view.ahead view.dirsAhead view.vouched overlay.spare overlay.released times.replayedAt`,
-	"the run gives it to each branch": `Branch.options Branch.rules Branch.repository Branch.guard Branch.left Branch.repairs`,
+	"only a check has it, and none moves": `times.backdating`,
+	"the run gives it to each branch":     `Branch.options Branch.rules Branch.repository Branch.guard Branch.left Branch.repairs`,
 	"Load makes the changes again": `data.mutations data.cancelled data.byName data.oversize
 		Branch.started times.View times.writes times.seconds times.foldersNs`,
 	"the processes that it is about do not move": `Branch.pauses oldFiles.left oldFiles.offered oldFiles.used oldFiles.kept oldFiles.removed times.tools`,

@@ -10,8 +10,8 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
-// Python uses a module's bytecode only if that has its source's time, and files that are made again get new times. So
-// bytecode that was current when the step ended is given its source's new time, as if the step had just run.
+// Python uses a module's bytecode only if that has its source's time, and another checkout may show a file a moment
+// earlier or later. So bytecode that was current when the step ended is given its source's new time.
 
 // The header is a magic number, flags that are zero unless it has a hash, the source's time and its size. See PEP 552.
 const flagsAt, timeAt, headerBytes = 4, 8, 16
@@ -44,8 +44,9 @@ func (r *Record) currentBytecode(checkout *branch.Checkout) map[string]string {
 }
 
 func timeInHeader(checkout *branch.Checkout, source string) (time string, isFile bool) {
-	info, err := branch.FS{Branch: checkout.Branch()}.Stat(source)
-	return string(binary.LittleEndian.AppendUint32(nil, uint32(info.MtimeNs/1e9))), err == nil && info.Mode&agent.ModeType == agent.ModeFile
+	files := branch.FS{Branch: checkout.Branch()}
+	info, err := files.Stat(source)
+	return string(binary.LittleEndian.AppendUint32(nil, uint32(files.ShownTime(source, info.MtimeNs)/1e9))), err == nil && info.Mode&agent.ModeType == agent.ModeFile
 }
 
 // redated returns the saved bytes to use for a write that begins at an offset.

@@ -42,24 +42,42 @@ func compileModules(t *testing.T, c *branch.Checkout, seed uint64) (all []string
 	return all
 }
 
-func TestBytecodeIsAsIfItsStepHadJustRun(t *testing.T) {
+// currentHeader returns the flags and the time with which Python would use some bytecode, or nil if it has no source.
+func currentHeader(c *branch.Checkout, name string) []byte {
+	files := branch.FS{Branch: c.Branch()}
+	source := path.Join(name, "../..", strings.Replace(path.Base(name), ".cpython-311.pyc", ".py", 1))
+	info, err := files.Stat(source)
+	if err != nil {
+		return nil
+	}
+	return binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(files.ShownTime(source, info.MtimeNs)/1e9))
+}
+
+func TestBytecodeIsCurrentIfItWasAfterItsStep(t *testing.T) {
 	for seed := range uint64(50) {
 		w := branchtest.New(t, map[string]string{"committed.py": "pass"})
+		w.Pass(101*time.Millisecond + time.Microsecond) // the source is just past a second, and another commit puts it before that
 		first := checkOutWith(t, w, branch.Options{})
 		first.Observe()
-		compileModules(t, first, seed)
+		names := compileModules(t, first, seed)
 		record, err := seen.Take(first)
 		must(t, err)
 		var saved bytes.Buffer
 		must(t, record.SaveWrites(first, &saved))
 		w.Pass(time.Hour + time.Second/2)
-		warm, cold := checkOutWith(t, w, branch.Options{}), checkOutWith(t, w, branch.Options{})
+		rival := w.Branch(branch.Options{})
+		must(t, rival.WriteFile("other", nil))
+		w.Commit(rival)
+		warm := checkOutWith(t, w, branch.Options{})
 		must(t, record.Redo(warm, reopen(&saved)))
-		for _, name := range compileModules(t, cold, seed) {
+		for _, name := range names {
 			got, err := warm.Branch().ReadFile(name)
 			must(t, err)
-			want, err := cold.Branch().ReadFile(name)
+			want, err := first.Branch().ReadFile(name)
 			must(t, err)
+			if bytes.Equal(want[4:12], currentHeader(first, name)) {
+				copy(want[4:], currentHeader(warm, name))
+			}
 			part := make([]byte, 3)
 			_, err = branch.FS{Branch: warm.Branch()}.ReadAt(name, part, int64(seed%13))
 			if must(t, err); !bytes.Equal(got, want) || !bytes.HasPrefix(want[seed%13:], part) {

@@ -7,6 +7,7 @@
 package seen
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type Record struct {
 	parts    []part
 	// order is zero if times do not matter to the step.
 	order Digest
+	// madeNs is that of the step's checkout, or zero if the step's files are not made again.
+	madeNs int64
 	// litter stands for the writes of a check that has ended.
 	litter branch.Ignored
 	// bytecode has the source of each of Python's compiled files that was current.
@@ -52,7 +55,7 @@ func Take(checkout *branch.Checkout) (*Record, error) {
 	} else if r.order, err = checkout.Order(r.sorted, observed.Dated); err != nil {
 		return nil, err
 	}
-	r.bytecode = r.currentBytecode(checkout)
+	r.bytecode, r.madeNs = r.currentBytecode(checkout), checkout.MadeNs()
 	return r, nil
 }
 
@@ -70,7 +73,7 @@ func TakeLast(checkout *branch.Checkout) (*Record, error) {
 	return &Record{observed: branch.Observation{Searches: r.observed.Searches, Dated: r.observed.Dated}, sorted: r.sorted, parts: r.parts, order: r.order, litter: litter}, nil
 }
 
-// CanRedo reports whether Redo would leave a checkout as the step did. That only makes new files, with new times.
+// CanRedo reports whether Redo would leave a checkout as the step did. That only makes new files.
 // It cannot date a folder that a build tool has touched. The record may be nil.
 func (r *Record) CanRedo() bool {
 	return r != nil && r.observed.Changed == "" && !r.observed.CopiesTimes && len(r.observed.Targets) == 0
@@ -170,15 +173,12 @@ func (r *Record) Redo(checkout *branch.Checkout, saved branch.Saved) error {
 	if saved != nil {
 		checkout.Adopt(saved)
 	}
+	if r.madeNs != 0 {
+		checkout.Backdate(r.madeNs)
+	}
 	var offset int64
-	for i, write := range r.observed.Writes {
-		if former := r.observed.Writes[max(i-1, 0)]; i > 0 && write.DateNs == 0 && write.PlaceNs != 0 && write.PlaceNs == former.PlaceNs {
-			info, err := branch.FS{Branch: checkout.Branch()}.Stat(former.Path)
-			if err != nil {
-				return err
-			}
-			write.DateNs = info.MtimeNs // the step gave them one time, as cp -p does
-		}
+	for _, write := range r.observed.Writes {
+		write.DateNs = cmp.Or(write.DateNs, write.PlaceNs)
 		if err := redo(checkout, write, r.redated(checkout, write, saved, offset), offset); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ func Checkout(now int64, version uint64) View {
 func (v *View) IsCheckout() bool { return v.checkout }
 
 // CheckedOutSince returns a time before which such a view shows no file.
-func (v *View) CheckedOutSince() int64 { return v.beganNs - v.end() }
+func (v *View) CheckedOutSince() int64 { return v.beganNs - v.end() - checkoutRoom }
 
 // checkoutPosition is position, for a place at some distance from the checkout's.
 func checkoutPosition(distance int64) int64 {
