@@ -11,7 +11,7 @@ func TestSubmodulesStayInARunsCommits(t *testing.T) {
 	c.ok("import", origin)
 	c.sh("echo 2 > lib/a", "-m", "Second")
 	shell(t, origin, "echo 2 > lib/a; git commit -qam Second")
-	const script = `git log --name-status --format=%s; git ls-tree -r HEAD; /usr/bin/git status -s
+	const script = `git log --name-status --format=%s; git ls-files ':(icase)*SUB'; git ls-tree -r HEAD; /usr/bin/git status -s
 		echo 3 > lib/a; echo 3 > lib/b; git stash -qu; git status -s; git stash pop -q; git add -A; git commit -qm Third
 		git checkout -q HEAD~2; git checkout -q main; git rebase -qf HEAD~1; git reset -q --hard; git status -s
 		git diff --name-status HEAD~2`

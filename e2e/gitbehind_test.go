@@ -31,6 +31,14 @@ func TestACopyFromBeforeARefreshUndoesNoRival(t *testing.T) {
 		{before: "sed -i s/20/mine/ f; tar -cf /tmp/tar f; echo more >> f", after: "tar -xf /tmp/tar"},
 		{before: edit + save, after: "GIT_DIR=/tmp/own git show HEAD:f > f"},
 		{before: "cat f", after: "sed s/rival/both/ f > /tmp/f; tar -C /tmp -c f | tar -x", lands: true},
+		{before: "git archive HEAD > /tmp/tar", after: "mkdir /tmp/x; tar -C /tmp/x -xf /tmp/tar; cp -r /tmp/x/. ."},
+		{before: edit + "cp f /tmp/f", after: "mv /tmp/f f; echo more >> f"},
+		{before: "cp f /tmp/f", after: "cat /tmp/f > f"},
+		{before: "cp f f.bak", after: "mv f.bak f"},
+		{before: "cp f f.bak", after: "cp f.bak f"},
+		{before: "cat f; echo other > /tmp/f", after: "cp /tmp/f f", lands: true},
+		{before: "cat f", after: "sed s/rival/20/ f > /tmp/f; cp /tmp/f f", lands: true},
+		{before: "cat f", after: "sed -i s/rival/20/ f", lands: true},
 		{before: save, after: own + "stash; " + own + "stash pop", lands: true},
 	} {
 		c.sh("seq 20 > f; rm -f new")
@@ -64,6 +72,7 @@ func TestAHeadThatLacksTheTrunksCommitsUndoesThemOnlyIfAsked(t *testing.T) {
 			"git switch feature", "/usr/bin/git reset --hard up/feature", "git checkout HEAD~1; echo mine >> f; git commit -am Mine",
 			"git checkout HEAD~1; git switch -c fix", "git switch --orphan new", "git switch feature; git reset --soft HEAD~1; git commit -m Again",
 			"git checkout 0000001; git switch feature", "git -c sequence.editor='sed -i 1ibreak' rebase -i HEAD~1",
+			"git checkout HEAD~1; rm -rf .git", "git switch feature; mv .git /tmp/away; git init", "git checkout HEAD~1; mv .git old.git; rm -r old.git",
 		},
 		"": {
 			"git switch feature; git merge --no-edit origin/main", "git switch feature; git checkout main -- f", "git checkout 0000001",
@@ -72,6 +81,8 @@ func TestAHeadThatLacksTheTrunksCommitsUndoesThemOnlyIfAsked(t *testing.T) {
 			"git reset --hard origin/HEAD~1", "git switch feature; git merge --squash main; sed -i s/rival/mine/ f",
 			"git reset $(git commit-tree -p HEAD~1 -m Squashed HEAD^{tree}); sed -i s/rival/mine/ f; git commit -am Mine",
 			"git switch feature; git merge --no-commit main; sed -i s/rival/mine/ f",
+			"git checkout 0000001; rm -rf .git", "git checkout HEAD~1; rm .git/config; git checkout main; rm -rf .git; sed -i /rival/d f",
+			"git checkout HEAD~1; rm -rf .git; echo rival >> f; sed -i 1d f",
 		},
 	} {
 		for _, step := range steps {

@@ -10,15 +10,20 @@ import (
 
 func TestACheckLandsItsOwnEditsAndNoOtherCommitsFiles(t *testing.T) {
 	c := upSmall(t)
-	origin := writeFiles(t, "app", "1\n", "older", "1\n", "tidy", "neat\n")
+	origin := writeFiles(t, "app", "1\n3\n4\n5\n6\n7\n8\n9\n", "older", "1\n", "tidy", "neat\n")
 	shell(t, origin, "git init -q -b main; git add .; git commit -qm First; git tag v1; echo 2 > older; git commit -qam Second")
 	c.ok("import", origin)
 	c.put("rival", "theirs\n")
+	const edit = "sed -i 1s/1/one/ app; "
 	for _, gate := range []string{
 		"git checkout -qf origin/main", "git checkout -qf origin/main; echo built >> app; rm -f new", "git checkout origin/main -- app",
 		"git reset -q --hard HEAD~1", "git show HEAD~1:app > app", "git diff origin/main | git apply -R", "git checkout v1 -- older",
 		"git restore --source v1 rival", "git -c user.name=c -c user.email=c@c revert -n HEAD",
 		"git show origin/main:app > /tmp/base; cp /tmp/base app", "git worktree add -q /tmp/old v1; cp /tmp/old/older .",
+		edit + "git diff origin/main HEAD -- app | git apply -R", edit + "git diff HEAD origin/main -- app | patch -p1",
+		edit + "git stash -q; git checkout -q origin/main; git stash pop", "git show origin/main:app > /tmp/base; cp /tmp/base app; " + edit,
+		"git worktree add -q /tmp/old origin/main; rm new; cp /tmp/old/rival .", "cp app /tmp; git diff origin/main -- app | patch -Rp1 -d /tmp; mv /tmp/app .",
+		"git worktree add -q /tmp/old origin/main; old=$(cat /tmp/old/app); echo \"$old\" > app",
 	} {
 		c.ok("tenant", "set", "default", "--required-check", gate)
 		if r := c.run("echo 2 >> app; touch new"); !strings.Contains(r.Detail, "as another commit has it") || r.Reason != api.ReasonCheckFailed || !r.ChangesKept {
@@ -30,6 +35,10 @@ func TestACheckLandsItsOwnEditsAndNoOtherCommitsFiles(t *testing.T) {
 		"git checkout -q v1 && git checkout -q - && " + format, format + "; git stash -q && git stash pop", format + "; git reset --soft HEAD~1",
 		"cp tidy /tmp; git checkout origin/main -- tidy; cp /tmp/tidy .; sed -i 's/ *//' tidy; mkdir dist; git archive HEAD older | tar x -C dist",
 		"git checkout -q origin/main && git checkout -q - && " + format + "; git log -1 --format=%s > about",
+		"git show --stat HEAD; git format-patch -1 --stdout; git ls-tree -rl origin/main; git archive HEAD > /tmp/tar; sed -i 's/ *//' tidy",
+		"git worktree add -q /tmp/old origin/main; sed -i 's/ *//' tidy", "sed -i 's/ *//' tidy; git show origin/main:tidy",
+		"git diff --stat origin/main; sed 's/ *//' tidy > /tmp/new; cp /tmp/new tidy",
+		format + "; cp tidy /tmp/mine; git show origin/main:app > /tmp/base; cp app /tmp; cp /tmp/base app; echo >> app; cp /tmp/app .",
 	} {
 		c.ok("tenant", "set", "default", "--required-check", gate)
 		c.sh(fmt.Sprintf("echo kept %d > app; echo '  neat' > tidy", i))

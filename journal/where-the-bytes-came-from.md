@@ -17,7 +17,7 @@ A git process counts as using the workspace's repository once it has opened one 
 
 The three rows in the middle ask the stores, so they need no repository. The version at which the work began, and three flags, go with every snapshot and move. Where `retain` has dropped that version, the whole file counts as the rival's.
 
-`cp`, `mv` and libraries with a repository of their own are still the agent's own writes. Nothing tells them from an edit.
+`cp` and `mv` are [judged by the age of their source](bugs/copied-backup-undoes-a-rival.md). Libraries with a repository of their own are still the agent's own writes.
 
 **A visit is not a request.** `git checkout HEAD~1` used to land the old files if the agent forgot to return. Now only a version's number or an imported tag does. A dry run may end anywhere, and its kept changes carry the verdict to `apply`.
 

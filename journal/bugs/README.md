@@ -1108,19 +1108,19 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Small commits filled a store for good](small-commits-fill-a-store-for-good.md) | stores | fixed |
 | [Long paths stalled the stores](long-paths-stall-the-stores.md) | limits | fixed |
 | [Admission's cost grew with the square of the tenants](admission-is-quadratic-in-tenants.md) | limits | fixed |
-| [A gate that copied the base back undid the change](gate-copies-the-base-back.md) | checks | fixed, unless the check also edits the file |
+| [A gate that copied the base back undid the change](gate-copies-the-base-back.md) | checks | fixed |
 | [Claude Code conflicted with every new file](claude-conflicts-with-every-new-file.md) | git | fixed |
 | [People's commits landed as a review's tenant](peoples-commits-land-as-the-reviews-tenant.md) | imports | fixed |
 | [A rejected review sent its messages](rejected-review-sends-its-messages.md) | imports | fixed |
 | [A second repository was refused](second-repository-is-refused.md) | imports | fixed |
 | [Picking a reverted run again was dropped](picking-a-reverted-run-again-is-dropped.md) | imports | fixed |
-| [A renamed review landed by half, and twice](renamed-review-lands-by-half-and-twice.md) | imports | fixed, unless it was reverted first |
+| [A renamed review landed by half, and twice](renamed-review-lands-by-half-and-twice.md) | imports | fixed |
 | [Purging a secret stopped the mirror for good](purging-a-secret-stops-the-mirror-for-good.md) | imports | fixed |
-| [An image's settings file leads to the shared cache (open)](image-settings-lead-to-the-shared-cache.md) | images | open |
+| [An image's settings file led to the shared cache](image-settings-lead-to-the-shared-cache.md) | images | fixed |
 | [Files that a run was handed fill the disk (open)](handed-files-fill-the-disk.md) | workers | open |
 | [A kept set-up outlived a linked tool](kept-step-outlives-a-linked-tool.md) | checks | fixed |
 | [A mirror skips a review's check (open)](mirror-skips-a-reviews-check.md) | imports | open |
-| [Notes of 0.6 still drop commits (open)](released-notes-still-drop-commits.md) | imports | open |
+| [Notes of 0.6 still dropped commits](released-notes-still-drop-commits.md) | imports | fixed for the operator |
 | [An amended commit was said to lose a change](amended-commit-is-said-to-lose-a-change.md) | git | fixed |
 | [A check made ahead spent a good run's read quota](check-ahead-spends-the-read-quota.md) | checks | fixed |
 | [A kept set-up's chmod made a stale output current](kept-chmod-makes-a-stale-output-current.md) | checks | fixed |
@@ -1129,3 +1129,11 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [Reading the queued ids stopped every run](queued-ids-stop-every-run.md) | core | fixed |
 | [The first worker to come back got the whole backlog](first-worker-gets-the-backlog.md) | core | fixed |
 | [Runs were killed while their requests were on the way](orphans-killed-while-their-requests-wait.md) | core | fixed |
+| [A formatter was refused after `git show`](formatter-is-refused-after-git-show.md) | checks | fixed |
+| [Removing `.git` hid an old checkout](removed-repository-hides-an-old-checkout.md) | git | fixed |
+| [A backup that was copied in undid a rival](copied-backup-undoes-a-rival.md) | git | fixed |
+| [Python's `submit` waited for no thread](submit-waits-for-no-thread.md) | clients | fixed |
+| [TypeScript took a `Map` for empty](typescript-takes-a-map-for-empty.md) | clients | fixed |
+| [A rejected review stood by a similar file](rejected-review-stands-by-a-similar-file.md) | imports | fixed |
+| [`git ls-files` in any case omitted submodules](ls-files-in-any-case-omits-submodules.md) | git | fixed |
+| [A kept set-up outlives a later link (open)](kept-step-outlives-a-later-link.md) | checks | open |

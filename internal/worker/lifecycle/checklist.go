@@ -165,11 +165,7 @@ func (s *session) checkTakenBack(c check) error {
 		return nil
 	}
 	taken, err := s.repository.TakenBack()
-	copied, errCopied := s.repository.CopiedBack()
-	if copied != "" {
-		taken = append(taken, copied)
-	}
-	if err := errors.Join(err, errCopied); len(taken) == 0 || err != nil {
+	if len(taken) == 0 || err != nil {
 		return err
 	}
 	const detail = "%s left %q as another commit has it. A check's changes land, and that could undo this run's or another's, so nothing was committed. " +

@@ -96,7 +96,7 @@ func (c *call) addAnyCase(to cone) error {
 			to.add(keys.Parent(hit.Path))
 		}
 	}
-	return err
+	return errors.Join(err, c.current.Load().trunk.addSubmoduleParents(to)) // which no search finds
 }
 
 func ownNames(dir string) agent.Query { return agent.Query{Path: dir, MaxDepth: 1, Dirs: true} }

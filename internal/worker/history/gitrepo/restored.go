@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/history/gitcall"
@@ -13,7 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// A copy of the files may be kept where the repository knows nothing of it: in another repository, an archive or a patch.
+// A copy of the files may be kept where the repository knows nothing of it: in another repository, an archive, a patch or a folder.
 // Once the branch has been brought up to date, restoring that takes back what other runs did in between. So what comes
 // from there must keep their changes. This needs only the stores, and holds whether or not the repository is in use.
 
@@ -24,6 +25,10 @@ type restoredFiles struct {
 	// since is the version at which the work began. refreshed says that the branch has passed a change to what it had read.
 	since     uint64
 	refreshed bool
+	// outdatedNs is when that last happened. A file that is older than that may be a copy.
+	outdatedNs int64
+	// lastOwn is the last path and program that were found to take no copy.
+	lastOwn [2]string
 	// changedBefore is as in pb.SavedProvenance, and in order. Any line of those files may be another run's.
 	changedBefore []string
 	// usedGit says that the agent may know the ids of commits, and exported that it may have a patch back to one.
@@ -38,6 +43,8 @@ type restoredFile struct {
 	// writer is the last program to change it, and from says how its state is yet to be judged.
 	writer string
 	from   origin
+	// sizes are those of the older files that the writer had at hand. Only a state of such a size is a copy of one.
+	sizes []int64
 	// undone is the origin of the write that took back a change, for as long as the file lacks that.
 	undone origin
 	// changes is true of the versions up to until.
@@ -52,6 +59,8 @@ const (
 	fromAgent origin = iota
 	// fromPatch may change any line on purpose, so only an older state of the whole file counts.
 	fromPatch
+	// fromFile may be a template, or work that is meant to replace the file, so it must bring back older text.
+	fromFile
 	// fromArchive may be newer work that changes another run's line, so it must bring back older text, or have no new.
 	fromArchive
 	// fromCheckpoint has only what the files once were, so it is enough that it lacks such a line.
@@ -61,6 +70,9 @@ const (
 // keepsChanges are the commands that merge with the files, or move them.
 var keepsChanges = strings.Fields("cherry-pick merge merge-file merge-recursive mv pull rebase rm stash")
 
+// copiers write whole trees, and may read them in another process.
+var copiers = strings.Fields("bsdtar cpio pax rsync")
+
 func (s *restoredFiles) originOf(name string, by branch.FS) origin {
 	isGit := name == "git" || name == gitcall.Program
 	switch {
@@ -68,6 +80,8 @@ func (s *restoredFiles) originOf(name string, by branch.FS) origin {
 		return fromPatch
 	case name != "patch" && slices.Contains(unpackers, name):
 		return fromArchive
+	case slices.Contains(copiers, name):
+		return fromFile
 	case !isGit || by.Words == nil:
 		return fromAgent
 	}
@@ -80,6 +94,25 @@ func (s *restoredFiles) originOf(name string, by branch.FS) origin {
 		return fromAgent
 	}
 	return fromCheckpoint
+}
+
+// olderSources returns the sizes of the files from before a refresh that a program may be copying to a path.
+func (s *restoredFiles) olderSources(by branch.FS, path string) (sizes []int64) {
+	for _, source := range by.SourcesOf(path) {
+		if source.MtimeNs < s.outdatedNs {
+			sizes = append(sizes, source.Size)
+		}
+	}
+	return sizes
+}
+
+// noteExported hears that the agent may have the way back to a commit that was left behind.
+func (s *restoredFiles) noteExported() {
+	s.update(func() {
+		if !s.exported {
+			s.exported, s.outdatedNs = true, time.Now().UnixNano()
+		}
+	})
 }
 
 func (s *restoredFiles) mayBeOutdated() bool { return s.refreshed || s.exported }
@@ -132,7 +165,7 @@ func (r *Repository) noteRestore(by branch.FS, path string, replaces bool) error
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if path == "" {
-		s.refreshed = true
+		s.refreshed, s.outdatedNs, s.lastOwn = true, time.Now().UnixNano(), [2]string{}
 		return r.reviewRestored()
 	}
 	if !s.mayBeOutdated() || r.Checkout != nil || r.Branch.Origin() <= s.sinceFor(path) || gitignore.InGitDir(path) {
@@ -143,12 +176,21 @@ func (r *Repository) noteRestore(by branch.FS, path string, replaces bool) error
 		name = by.Program()
 	}
 	f := s.files[path]
-	if f != nil && f.writer == name && !replaces {
+	if !replaces && (f != nil && f.writer == name || f == nil && s.lastOwn == [2]string{path, name}) {
 		return nil
 	}
-	from := s.originOf(name, by)
-	if f == nil {
+	from, sizes := s.originOf(name, by), []int64(nil)
+	if from == fromAgent && name != "git" && name != gitcall.Program {
+		if sizes = s.olderSources(by, path); len(sizes) > 0 {
+			from = fromFile
+		}
+	}
+	if from == fromAgent && replaces { // it may yet open what it copies, as `mv` does
+		name = noWriter
+	}
+	if s.lastOwn = [2]string{}; f == nil {
 		if from == fromAgent || isNoPath(path) || !r.Rules().CanRead(path) {
+			s.lastOwn = [2]string{path, name}
 			return nil
 		}
 		if err := r.take(len(path) + pathBytes); err != nil {
@@ -158,7 +200,7 @@ func (r *Repository) noteRestore(by branch.FS, path string, replaces bool) error
 		s.files[path] = f
 	}
 	err := r.reviewRestore(path, f)
-	f.writer, f.from = name, from
+	f.writer, f.from, f.sizes = name, from, sizes
 	return err
 }
 
@@ -176,6 +218,10 @@ func (r *Repository) reviewRestored() error {
 
 // reviewRestore judges the state in which the last writer has left a file.
 func (r *Repository) reviewRestore(path string, f *restoredFile) (err error) {
+	if _, content, _ := r.Branch.OwnFile(path); f.sizes != nil && (content == nil || !slices.Contains(f.sizes, content.Size())) {
+		f.from = fromAgent
+	}
+	f.sizes = nil
 	if until := r.Branch.Origin(); f.until != until {
 		if f.changes, err = r.rivalChangesTo(path, r.restored.sinceFor(path), until); err != nil {
 			return err
@@ -228,6 +274,7 @@ func (r *Repository) RestoreProvenance(saved *pb.SavedProvenance) {
 	s := &r.restored
 	s.update(func() {
 		s.since, s.refreshed = min(s.since, saved.Since), s.refreshed || saved.Refreshed
+		s.outdatedNs = time.Now().UnixNano()
 		s.changedBefore = saved.ChangedBefore
 		s.usedGit, s.exported = s.usedGit || saved.UsedGit, s.exported || saved.Exported
 	})

@@ -91,6 +91,8 @@ func (r *Repository) storedOutline(path string, file storedFile) (outline, error
 type rivalChanges struct {
 	// older are its states before their changes.
 	older map[gitformat.Node]bool
+	// dropped is the run's own state from before them, unless that is also one of the trunk's.
+	dropped gitformat.Node
 	// lines has true for each that they added, and false for each that they removed.
 	lines map[uint64]bool
 	// seams has how many are left of each that they parted.
@@ -117,11 +119,11 @@ func (r *Repository) rivalChangesTo(path string, since, until uint64) (*rivalCha
 		return nil, nil
 	}
 	landed, err := r.storedOutline(path, newest)
-	changes := &rivalChanges{map[gitformat.Node]bool{}, map[uint64]bool{}, map[seam]int{}, map[uint64]bool{}}
+	changes := &rivalChanges{older: map[gitformat.Node]bool{}, lines: map[uint64]bool{}, seams: map[seam]int{}, known: map[uint64]bool{}}
 	if write, found := r.Branch.DroppedFile(path); found && err == nil { // the run's own state from before them
 		var own outline
 		own, err = r.outlineOf(write.Mode, io.NewSectionReader(bytes.NewReader(write.Body.Inline), 0, int64(len(write.Body.Inline))))
-		changes.older[own.Node] = own.Node != landed.Node
+		changes.older[own.Node], changes.dropped = own.Node != landed.Node, own.Node
 		maps.Copy(changes.known, own.lines)
 	}
 	for i := 0; err == nil && i < len(earlier); i++ {
@@ -136,6 +138,9 @@ func (r *Repository) rivalChangesTo(path string, since, until uint64) (*rivalCha
 func (c *rivalChanges) add(before, after outline) {
 	if before.Node != after.Node {
 		c.older[before.Node] = true
+	}
+	if before.Node == c.dropped {
+		c.dropped = gitformat.Node{}
 	}
 	for at, count := range before.seams {
 		if count > after.seams[at] {
@@ -165,11 +170,11 @@ func (c *rivalChanges) waive(own outline) {
 
 // areUndoneBy judges a state by where it came from.
 func (c *rivalChanges) areUndoneBy(file outline, from origin) bool {
-	undone := c.older[file.Node]
+	undone := c.older[file.Node] && (from != fromFile || file.isBlank || file.Node != c.dropped)
 	for at, count := range c.seams {
-		undone = undone || from >= fromArchive && file.seams[at] > count
+		undone = undone || from >= fromFile && file.seams[at] > count
 	}
-	isNewWork := from == fromPatch
+	isNewWork := from <= fromFile
 	for line := range file.lines {
 		isNewWork = isNewWork || from == fromArchive && !c.known[line]
 	}

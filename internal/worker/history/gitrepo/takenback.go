@@ -15,7 +15,7 @@ import (
 // A file is taken back once git has left it as the history has it, and not as the run does. It stays so whatever
 // another program makes of it, until it is as the run has it, or git writes it again.
 
-// takenFiles has what git has written in a check.
+// takenFiles has what git has written in a check, and any program since git handed a file out.
 type takenFiles struct {
 	// mu is held while the mount waits.
 	mu    sync.Mutex
@@ -23,17 +23,26 @@ type takenFiles struct {
 }
 
 type takenFile struct {
-	// command is git's, while the state in which that left the file is yet to be judged.
-	command *string
-	isTaken bool
+	// command is git's, while the state in which that left the file is yet to be judged. byForwardPatch is true of the same.
+	command        *string
+	byForwardPatch bool
+	isTaken        bool
+	// isOwn says that its state can be no copy, since git had handed nothing out, or has written it.
+	isOwn bool
 	// writer is the last program to change it.
 	writer string
 	// own has the states in which other programs have left it. Git may bring those back, as from a stash.
 	own []gitformat.Node
+	// ownText has the lines and seams of those that git has written over.
+	ownText outline
+	// byCopier says that the writer only makes copies, and sizes are those of the files that it had open. wasRenamed says
+	// that it was renaming, and isBegun that it had done more than make room.
+	byCopier, wasRenamed, isBegun bool
+	sizes                         []int64
 }
 
 // noteCheckChange is NoteChange in a check.
-func (r *Repository) noteCheckChange(by branch.FS, path string) error {
+func (r *Repository) noteCheckChange(by branch.FS, path string, replaces bool) error {
 	if r.Checkout == nil || !r.Used() || path == "" {
 		return nil
 	}
@@ -43,70 +52,101 @@ func (r *Repository) noteCheckChange(by branch.FS, path string) error {
 	if by.Program != nil {
 		writer = by.Program()
 	}
-	if f := r.taken.files[path]; by.Words == nil || !slices.Contains(writersOfHistory, writer) {
-		if f == nil || f.writer == writer {
-			return nil
-		}
-		err := r.judgeTaken(path)
-		f.writer = writer
-		return err
-	}
-	if r.taken.files == nil {
-		r.taken.files = map[string]*takenFile{}
-	}
-	f := cmp.Or(r.taken.files[path], &takenFile{})
-	isOwn := f.command == nil && !f.isTaken
-	command, _ := splitCommand(by.Words())
-	r.taken.files[path], f.command, f.writer = f, &command, writer
-	if !isOwn {
+	f, byGit := r.taken.files[path], by.Words != nil && slices.Contains(writersOfHistory, writer)
+	if f == nil && !byGit && !r.handed.hasAnything() || f != nil && !byGit && f.writer == writer && f.isBegun && !replaces {
 		return nil
 	}
-	left, isChanged, err := r.leftAt(path)
-	if isChanged {
-		f.own = append(f.own, left)
+	if f == nil {
+		if err := r.take(len(path) + 2*pathBytes); err != nil {
+			return err
+		} else if r.taken.files == nil {
+			r.taken.files = map[string]*takenFile{}
+		}
+		f = &takenFile{isOwn: true}
+		r.taken.files[path] = f
 	}
-	return errors.Join(err, r.take(len(path)+pathBytes))
+	var err error
+	if byGit && f.command == nil || !byGit && f.writer != writer {
+		err = r.judgeTaken(path)
+	}
+	if f.writer, f.isOwn = writer, false; !byGit {
+		f.noteCopier(by, path, replaces)
+		return err
+	}
+	if f.command == nil && !f.isTaken {
+		const lineBytes = 64
+		own, _, errOwn := r.ownOutline(path)
+		f.ownText.learn(own)
+		err = errors.Join(err, errOwn, r.take(lineBytes*len(own.seams)))
+	}
+	words := by.Words()
+	command, _ := splitCommand(words)
+	f.command, f.byForwardPatch, f.byCopier = &command, isForwardPatch(writer, words), slices.Contains(unpackers, writer)
+	return err
 }
 
 var writersOfHistory = append([]string{"git", gitcall.Program}, unpackers...)
 
-// TakenBack returns the files that a check would land as git has taken them from another commit, in order.
-func (r *Repository) TakenBack() ([]string, error) {
+// TakenBack returns the files that a check would land as it has taken them from another commit, in order.
+func (r *Repository) TakenBack() (taken []string, err error) {
 	if !r.Used() {
 		return nil, nil
 	}
 	changed, err := r.Checkout.ChangedFiles()
 	r.taken.mu.Lock()
 	defer r.taken.mu.Unlock()
+	var missing []string
 	for i := 0; err == nil && i < len(changed); i++ {
-		err = r.judgeTaken(changed[i])
+		r.noteMovedIn(changed[i])
+		f := r.taken.files[changed[i]]
+		if f == nil {
+			continue
+		} else if err = r.judgeTaken(changed[i]); f.isTaken {
+			taken = append(taken, changed[i])
+		} else if mode, _, _ := r.Branch.OwnFile(changed[i]); mode == 0 {
+			missing = append(missing, changed[i])
+		}
 	}
-	return slices.DeleteFunc(changed, func(path string) bool { return r.taken.files[path] == nil || !r.taken.files[path].isTaken }), err
+	if len(taken) > 0 || len(missing) == 0 || err != nil {
+		return taken, err
+	}
+	return r.leftOutOfCopies(missing)
 }
 
+// judgeTaken judges the state in which the last writer has left a file.
 func (r *Repository) judgeTaken(path string) error {
 	f := r.taken.files[path]
-	if f == nil || f.command == nil && !f.isTaken {
-		return nil
+	left, isChanged, err := r.leftAt(path)
+	if f.command == nil && !f.isTaken {
+		if !isChanged || err != nil || slices.Contains(f.own, left) {
+			return err
+		} else if !f.isOwn {
+			f.isTaken, err = r.isCopiedBack(path, f, left)
+		}
+		if !f.isTaken {
+			f.own = append(f.own, left)
+		}
+		return errors.Join(err, r.take(pathBytes/4))
 	}
 	t := r.current.Load().trunk
-	left, isChanged, errLeft := r.leftAt(path)
 	runs, errRuns := r.nodeIn(t.tip().id, path)
 	landed, errLanded := r.nodeIn(t.landed().id, path)
-	err := errors.Join(errLeft, errRuns, errLanded)
+	err = errors.Join(err, errRuns, errLanded)
 	if f.command == nil {
 		f.isTaken = left != runs && !slices.Contains(f.own, left)
 		return err
 	}
 	command, isNew := *f.command, runs.Mode == 0 && landed.Mode == 0
-	f.command, f.isTaken = nil, false
+	f.command, f.isTaken, f.isOwn = nil, false, true
 	switch {
 	case err != nil || !isChanged || left == runs || slices.Contains(f.own, left) || command == "rm" || command == "mv":
 	case left.Mode == 0:
 		f.isTaken = true
 	case isNew && (command == "show" || command == "cat-file" || left.ID == emptyBlob || slices.Contains(unpackers, f.writer)): // it is only output
 	default:
-		f.isTaken, err = r.isInHistory(path, left.ID)
+		if f.isTaken, err = r.isInHistory(path, left.ID); !f.isTaken && err == nil {
+			f.isTaken, err = r.isMergedBack(path, f, runs)
+		}
 	}
 	return err
 }
@@ -127,11 +167,7 @@ func (r *Repository) leftAt(path string) (left gitformat.Node, isChanged bool, e
 // shown which paths an imported one has it at, any counts.
 func (r *Repository) isInHistory(path string, id gitformat.ID) (bool, error) {
 	if known := r.objects.known(id); len(known.sources)+len(known.places) > 0 {
-		return slices.ContainsFunc(known.places, func(at place) bool { return at.path == path }) ||
-			slices.ContainsFunc(known.sources, func(source any) bool {
-				stored, isBlob := source.(*blob)
-				return isBlob && stored.path == path
-			}), nil
+		return slices.Contains(known.filePaths(), path), nil
 	}
 	_, _, err := r.objects.importedHistory().read(id)
 	if errors.Is(err, errNoObject) {
@@ -147,4 +183,19 @@ func (t *table) known(id gitformat.ID) object {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return *cmp.Or(t.byFirst[id[0]][id], &object{})
+}
+
+// filePaths returns those at which an object is known to be a file.
+func (o object) filePaths() (paths []string) {
+	for _, at := range o.places {
+		if !at.isTree {
+			paths = append(paths, at.path)
+		}
+	}
+	for _, source := range o.sources {
+		if stored, isBlob := source.(*blob); isBlob {
+			paths = append(paths, stored.path)
+		}
+	}
+	return paths
 }

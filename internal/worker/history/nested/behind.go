@@ -22,23 +22,24 @@ func Behind(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) (u
 	ctx, release := context.WithCancel(ctx)
 	defer release()
 	r := newReader(ctx, b, trunk)
-	tip := r.trunk.Tip()
-	if tip == (gitformat.ID{}) {
+	past, tip := r.trunk.PastAtRemoval()
+	isInUse := r.trunk.Tip() != gitformat.ID{}
+	if !isInUse && past == nil {
 		return nil, nil
 	}
 	b.SyncGitDir()
 	workspace := r.openWorkspace()
 	j := judge{repository: workspace, workspace: workspace}
-	bases := j.basesOf(j.head())
-	merging := j.basesOf(parseID(string(j.file(j.GitDir + "/MERGE_HEAD"))))
-	if slices.Contains(bases, tip) || slices.Contains(merging, tip) || len(bases) > 0 && j.askedFor() {
-		return nil, r.failure()
+	if isInUse {
+		if past = workspace.past(); past == nil {
+			return nil, r.failure()
+		}
 	}
 	changed, err := b.ChangedFiles()
+	bases := past.Bases
 	if len(bases) == 0 {
 		// Git has replaced the files with another project's, or with none, unless the agent has made an orphan of them.
-		isOrphan := j.head() == gitformat.ID{} || len(j.logged(j.GitDir+"/logs/HEAD", starting)) > 0
-		if bases = []gitformat.ID{{}}; isOrphan && j.keepsAnyFile(tip, changed) {
+		if bases = []gitformat.ID{{}}; past.IsOrphan && j.keepsAnyFile(tip, changed) {
 			return nil, cmp.Or(err, r.failure())
 		}
 	}
@@ -55,17 +56,38 @@ func Behind(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) (u
 		if node, isStaged := staged[changed[i]]; isStaged {
 			states = append(states, side{Node: node, in: workspace})
 		}
-		if !j.hadTrunksChange(changed[i], states, bases) {
+		if !j.hadTrunksChange(changed[i], states, bases, tip) {
 			undone = append(undone, changed[i])
 		}
 	}
 	return undone, cmp.Or(err, r.failure())
 }
 
+// FindPast is gitrepo.Options.FindPast.
+func FindPast(ctx context.Context, b *branch.Branch, trunk *gitrepo.Repository) (*gitrepo.Past, error) {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	r := newReader(ctx, b, trunk)
+	if r.trunk.Tip() == (gitformat.ID{}) {
+		return nil, nil
+	}
+	return r.openWorkspace().past(), r.failure()
+}
+
+// past returns nil if HEAD has the trunk's commits, or was asked not to.
+func (r *repository) past() *gitrepo.Past {
+	tip, bases := r.trunk.Tip(), r.basesOf(r.head())
+	merging := r.basesOf(parseID(string(r.file(r.GitDir + "/MERGE_HEAD"))))
+	if slices.Contains(bases, tip) || slices.Contains(merging, tip) || len(bases) > 0 && r.askedFor() {
+		return nil
+	}
+	return &gitrepo.Past{Bases: bases, IsOrphan: r.head() == gitformat.ID{} || len(r.logged(r.GitDir+"/logs/HEAD", starting)) > 0}
+}
+
 // hadTrunksChange reports whether what has landed in a file since one of some bases is in any of some states, or in one
 // of the run's commits. To take it out after that, as after a squash, is the agent's own edit.
-func (j *judge) hadTrunksChange(name string, states []side, bases []gitformat.ID) bool {
-	landed := j.fileIn(j.trunk.Tip(), name)
+func (j *judge) hadTrunksChange(name string, states []side, bases []gitformat.ID, tip gitformat.ID) bool {
+	landed := j.fileIn(tip, name)
 	has := func(state side) bool {
 		return slices.ContainsFunc(bases, func(base gitformat.ID) bool { return j.has(state, j.fileIn(base, name), landed) })
 	}
