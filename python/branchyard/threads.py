@@ -20,7 +20,8 @@ Polls = dict[tuple[threading.Thread, Any, int], object]
 
 def wait_for_all() -> None:
     """Return once each thread that is no daemon has ended or is idle. Raise OSError if one does neither."""
-    deadline, polls, calm = time.monotonic() + PATIENCE, Polls(), 0
+    polls: Polls = {}
+    deadline, calm = time.monotonic() + PATIENCE, 0
     while others := _others():
         frames = sys._current_frames()
         stacks = {thread: _stack(frames.get(thread.ident or 0)) for thread in others}

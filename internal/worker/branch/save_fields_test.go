@@ -25,14 +25,13 @@ var notCarried = map[string]string{
 	"it is this process's own": `Branch.ctx Branch.world Branch.mu Branch.moving Branch.verdict Branch.releaseCalls Branch.mirror
 		Branch.notices Branch.space data.space caller.program caller.mayUnlock caller.interruptible Branch.disturbances
 		view.snapshot view.ahead view.dirsAhead view.vouched overlay.spare overlay.released times.replayedAt`,
-	"only a check has it, and none moves": `times.backdating`,
-	"the run gives it to each branch":     `Branch.options Branch.rules Branch.repository Branch.guard Branch.left Branch.repairs`,
+	"the run gives it to each branch": `Branch.options Branch.rules Branch.repository Branch.guard Branch.left Branch.repairs`,
 	"Load makes the changes again": `data.mutations data.cancelled data.byName data.oversize
 		Branch.started times.View times.writes times.seconds times.foldersNs`,
 	"the processes that it is about do not move": `Branch.pauses oldFiles.left oldFiles.offered oldFiles.used oldFiles.kept oldFiles.removed times.tools`,
 	"the next build tool has them dated again":   `times.folders`,
 	"the next commit works it out":               `Branch.sealed Branch.lostWrite`,
-	"it is only a check's":                       `Branch.granted Branch.checking Branch.leftOut Branch.sights`,
+	"it is only a check's":                       `Branch.granted Branch.checking Branch.leftOut Branch.sights times.backdating`,
 	"no branch that can move has or uses it":     `Branch.failure Branch.beganStale debts.asMade debts.standIn`,
 }
 
