@@ -125,17 +125,22 @@ func (n Node) Split() (file Node, tree ID) {
 // A Tree is a directory.
 type Tree map[string]Node
 
-// Encode returns the tree's content.
-func (t Tree) Encode() (content []byte) {
+// Names returns the tree's names in the order of git's trees and index. A directory's ends in a slash.
+func (t Tree) Names() []string {
 	names := make([]string, 0, len(t))
 	for name, node := range t {
 		if node.IsTree() {
-			name += "/" // which is how git sorts it
+			name += "/"
 		}
 		names = append(names, name)
 	}
 	slices.Sort(names)
-	for _, name := range names {
+	return names
+}
+
+// Encode returns the tree's content.
+func (t Tree) Encode() (content []byte) {
+	for _, name := range t.Names() {
 		name = strings.TrimSuffix(name, "/")
 		node := t[name]
 		content = strconv.AppendUint(content, uint64(node.Mode), 8)

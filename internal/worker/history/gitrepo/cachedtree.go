@@ -15,7 +15,7 @@ func (r *Repository) cachedTree(
 ) gitformat.CachedTree {
 	cached := gitformat.CachedTree{Entries: len(entries), Children: map[string]gitformat.CachedTree{}}
 	head, _ := r.readTree(inHead) // without it, git does the work
-	tree, settled := gitformat.Tree{}, true
+	tree, settled := make(gitformat.Tree, len(head)), true
 	for len(entries) > 0 {
 		first, count := entries[0], 1
 		name, _, isDir := strings.Cut(first.Path[len(prefix):], "/")

@@ -80,7 +80,7 @@ func (c *command) request() *gitcall.Request {
 		ListsNames: c.reach != everything, FollowsFiles: c.history && !c.revisions || readsNames(c.name, c.args),
 		Listed: c.listedDirs(), ShowsIDs: c.showsIDs, ShowsContent: c.showsContent(),
 		ShowsTrees: c.name == "show" || (c.name == "cat-file" || c.name == "rev-parse") && c.showsIDs,
-		Shape:      c.shape, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
+		Shape:      c.shape, Scans: c.scans, AssumeUnchanged: c.assumesUnchanged(), WritesTree: c.name == "write-tree" && len(c.args) == 0,
 	}
 	request.OnlyPaths, request.NoSubmodules = c.writesOnlyPaths(), strings.HasPrefix(c.name, "submodule")
 	// Its copies tell which files there are, and what each holds. Stash runs it on an index of only the run's new files.
