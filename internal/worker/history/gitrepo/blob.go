@@ -2,6 +2,7 @@ package gitrepo
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -29,7 +30,7 @@ type Cache struct {
 	values *cache.Cache[cacheKey, []byte]
 }
 
-// A cacheKey is a path and the version that wrote it, the context key of a part of a pack, or a pack and an offset.
+// A cacheKey is a directory, the context key of a part of a pack, or a pack and an offset.
 type cacheKey struct {
 	space   pb.Space
 	name    string
@@ -79,14 +80,15 @@ func (r *Repository) storedBlob(path string, version uint64, entry *pb.Entry) *b
 }
 
 // addBlobs puts files in their directory's tree. It records no read.
-func (r *Repository) addBlobs(tree gitformat.Tree, blobs []*blob) error {
+func (r *Repository) addBlobs(dir string, tree gitformat.Tree, blobs []*blob) error {
 	var unknown []*blob
+	known := r.Cache.idsIn(dir)
 	for _, b := range blobs {
-		switch cached, found := r.Cache.get(b.cacheKey()); {
+		switch cached, found := known[b.state()]; {
 		case b.size > hashedSize && r.oldLayout:
 			b.id = madeUpID("blob", b.written, b.path)
 		case found:
-			b.id = gitformat.ID(cached)
+			b.id = cached
 		case b.pending:
 			if err := b.hash(nil); err != nil {
 				return err
@@ -100,6 +102,9 @@ func (r *Repository) addBlobs(tree gitformat.Tree, blobs []*blob) error {
 			return err
 		}
 	}
+	if len(unknown) > 0 {
+		r.Cache.addIDs(dir, unknown, len(blobs))
+	}
 	for _, b := range blobs {
 		_, name := splitPath(b.path)
 		tree[name] = gitformat.Node{Mode: gitformat.ModeOf(b.mode), ID: b.id}
@@ -109,8 +114,6 @@ func (r *Repository) addBlobs(tree gitformat.Tree, blobs []*blob) error {
 	}
 	return nil
 }
-
-func (b *blob) cacheKey() cacheKey { return cacheKey{pb.Space_PATHS, b.path, b.written} }
 
 // hashStored gives ids to files that are read at one version.
 func (r *Repository) hashStored(blobs []*blob) error {
@@ -125,15 +128,13 @@ func (r *Repository) hashStored(blobs []*blob) error {
 	var hashes errgroup.Group
 	hashes.SetLimit(parallelLoads)
 	for i, b := range blobs {
-		hashes.Go(func() error {
-			err := b.hash(entries[i])
-			if err == nil {
-				r.Cache.put(b.cacheKey(), slices.Clone(b.id[:]))
-			}
-			return err
-		})
+		if b.size > 0 && !entries[i].HasContent {
+			hashes.Go(func() error { return b.hash(entries[i]) })
+		} else {
+			err = cmp.Or(err, b.hash(entries[i]))
+		}
 	}
-	return hashes.Wait()
+	return cmp.Or(hashes.Wait(), err)
 }
 
 func (b *blob) hash(stored *pb.Entry) (err error) {

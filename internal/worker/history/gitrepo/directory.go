@@ -146,7 +146,7 @@ func (d *directory) load() (gitformat.Tree, error) {
 			blobs = append(blobs, t.r.storedBlob(path, version, entry))
 		}
 	}
-	return tree, errors.Join(t.r.addBlobs(tree, blobs), d.addSubmodules(tree, version))
+	return tree, errors.Join(t.r.addBlobs(d.path, tree, blobs), d.addSubmodules(tree, version))
 }
 
 // addChild adds a directory to a tree, unless it has nothing to show.
@@ -184,7 +184,7 @@ func (d *directory) loadPending() (gitformat.Tree, error) {
 			}
 		}
 	}
-	return tree, d.t.r.addBlobs(tree, blobs)
+	return tree, d.t.r.addBlobs(d.path, tree, blobs)
 }
 
 // treeAt returns what the commit at a position has in a directory, or nil if it has none there.
