@@ -67,11 +67,12 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 	ctx, release := context.WithCancel(ctx)
 	defer release()
 	options.Prefix = cleanDir(options.Prefix)
-	local := &tree{root: root, options: options, left: map[string]bool{}, sent: map[string]exported.File{}}
+	local := &tree{root: root, options: options, left: map[string]bool{}, paths: map[string]bool{}}
 	base, err := c.readBothSides(ctx, local)
 	if err != nil {
 		return nil, err
 	}
+	local.sent = make(map[string]exported.File, len(local.paths))
 	plan, err := c.planFolder(ctx, local, base)
 	if err != nil {
 		return nil, err

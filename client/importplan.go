@@ -80,11 +80,10 @@ func (c *Client) planFolder(ctx context.Context, local *tree, base uint64) (*fol
 
 // compare decides the paths at which the workspace is not known to have what the folder had.
 func (p *folderPlan) compare(names []string) error {
-	own := p.local.paths()
 	var mutex sync.Mutex
 	return inParallel(names, func(name string) (err error) {
 		var ours exported.File
-		if own[name] {
+		if p.local.paths[name] {
 			if ours, err = p.local.fileAt(name); err != nil {
 				return err
 			}
@@ -173,7 +172,7 @@ func inParallel(names []string, do func(name string) error) error {
 // note adds a commit to the record, with the files as they were read from the folder, whatever a check has made of them.
 // If it is that of an earlier import with the id, this one's files count only where that commit has them too.
 func (p *folderPlan) note(ctx context.Context, receipt *api.Receipt, repeated bool) (err error) {
-	done := exported.Import{Version: max(receipt.Version, p.base), Files: map[string]exported.File{}, Whole: !repeated}
+	done := exported.Import{Version: max(receipt.Version, p.base), Files: make(map[string]exported.File, len(p.local.sent)), Whole: !repeated}
 	landed := p.local.present
 	if repeated && receipt.Version > p.base {
 		if landed, err = p.fingerprintsAt(ctx, p.local.options.Prefix, receipt.Version); err != nil {
@@ -183,10 +182,9 @@ func (p *folderPlan) note(ctx context.Context, receipt *api.Receipt, repeated bo
 	for _, name := range p.local.missing() {
 		p.local.sent[name] = exported.File{}
 	}
-	own := p.local.paths()
 	for _, listed := range p.record.Listed() { // both sides may have deleted it
 		name := path.Join(p.local.options.Prefix, listed)
-		if p.local.present[name].mode == 0 && !p.local.isIgnored(name) && !own[name] {
+		if !p.local.paths[name] && p.local.present[name].mode == 0 && !p.local.isIgnored(name) {
 			p.local.sent[name] = exported.File{}
 		}
 	}
@@ -200,7 +198,7 @@ func (p *folderPlan) note(ctx context.Context, receipt *api.Receipt, repeated bo
 }
 
 // decided returns the paths that the import makes as the folder has them.
-func (f *tree) decided() []string { return slices.AppendSeq(f.missing(), maps.Keys(f.paths())) }
+func (f *tree) decided() []string { return slices.AppendSeq(f.missing(), maps.Keys(f.paths)) }
 
 func (f *tree) leave(name, reason string) {
 	f.left[name], f.skipped = true, append(f.skipped, Skipped{f.inFolder(name), reason})

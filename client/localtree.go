@@ -38,10 +38,11 @@ type tree struct {
 	// left has the workspace paths that the import neither sets nor depends on.
 	left map[string]bool
 
-	mutex   sync.Mutex
-	dirs    []string
-	groups  []fileGroup
-	total   int
+	mutex  sync.Mutex
+	dirs   []string
+	groups []fileGroup
+	// paths has those of the folder's files in the workspace.
+	paths   map[string]bool
 	skipped []Skipped
 	// sent has what was read for each workspace path, whether or not the workspace had it.
 	sent map[string]exported.File
@@ -100,12 +101,12 @@ func (f *tree) sort(dir string, entries []fs.DirEntry) (children []string) {
 		case entry.IsDir():
 			children = append(children, name)
 		case entry.Type().IsRegular() || entry.Type() == fs.ModeSymlink:
-			files = append(files, entry)
+			files, f.paths[path.Join(f.options.Prefix, name)] = append(files, entry), true
 		default:
 			f.skipped = append(f.skipped, Skipped{name, "a socket, pipe or device"})
 		}
 	}
-	f.total, f.dirs = f.total+len(files), append(f.dirs, children...)
+	f.dirs = append(f.dirs, children...)
 	for chunk := range slices.Chunk(files, groupFiles) {
 		f.groups = append(f.groups, fileGroup{dir, chunk})
 	}
@@ -159,27 +160,15 @@ func (f *tree) changes(yield func(File, error) bool) {
 			}
 		}
 		if done += len(group.entries); f.options.Progress != nil {
-			f.options.Progress(done, f.total)
+			f.options.Progress(done, len(f.paths))
 		}
 	}
-}
-
-// paths returns those of the folder's files in the workspace.
-func (f *tree) paths() map[string]bool {
-	all := make(map[string]bool, f.total)
-	for _, group := range f.groups {
-		for _, entry := range group.entries {
-			all[path.Join(f.options.Prefix, group.dir, entry.Name())] = true
-		}
-	}
-	return all
 }
 
 // overtaken returns the paths that the import would set, and that differ in a later listing of the workspace.
 func (f *tree) overtaken(now map[string]fingerprint) []string {
-	own := f.paths()
 	names := slices.DeleteFunc(slices.AppendSeq(slices.Collect(maps.Keys(now)), maps.Keys(f.present)), func(name string) bool {
-		return now[name] == f.present[name] || f.left[name] || !own[name] && (!f.options.Delete || f.isIgnored(name))
+		return now[name] == f.present[name] || f.left[name] || !f.paths[name] && (!f.options.Delete || f.isIgnored(name))
 	})
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -189,9 +178,8 @@ func (f *tree) missing() (names []string) {
 	if !f.options.Delete {
 		return nil
 	}
-	kept := f.paths()
 	for name := range f.present {
-		if !kept[name] && !f.left[name] && !f.isIgnored(name) {
+		if !f.paths[name] && !f.left[name] && !f.isIgnored(name) {
 			names = append(names, name)
 		}
 	}

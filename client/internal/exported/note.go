@@ -9,14 +9,17 @@ package exported
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -70,18 +73,29 @@ func isMissing(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
 
-// readNote decodes a note's first lines.
-func readNote(name string, lines ...any) error {
+// readNote decodes a note's first lines, and gives what follows them to rest, unless that is nil.
+func readNote(name string, rest func(string) error, lines ...any) error {
 	file, err := os.Open(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	decoder := json.NewDecoder(bufio.NewReader(file))
+	decoder := json.NewDecoder(file)
 	for _, line := range lines {
-		if err := decoder.Decode(line); err != nil {
-			return fmt.Errorf("the note of a folder, %s, is damaged, so remove it: %w", name, err)
+		err = cmp.Or(err, decoder.Decode(line))
+	}
+	if err == nil && rest != nil {
+		var text strings.Builder
+		if info, err := file.Stat(); err == nil {
+			text.Grow(int(info.Size()))
 		}
+		if _, err := io.Copy(&text, io.MultiReader(decoder.Buffered(), file)); err != nil {
+			return err
+		}
+		err = rest(strings.TrimPrefix(text.String(), "\n"))
+	}
+	if err != nil {
+		return fmt.Errorf("the note of a folder, %s, is damaged, so remove it: %w", name, err)
 	}
 	return nil
 }
@@ -92,8 +106,8 @@ func writeNote(name string, first header, targets []*target) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // it does nothing after a success
-	lines := json.NewEncoder(file)
-	if err := errors.Join(lines.Encode(first), lines.Encode(targets)); err != nil {
+	out := bufio.NewWriterSize(file, 256<<10)
+	if err := errors.Join(json.NewEncoder(out).Encode(first), writeListed(out, targets), out.Flush()); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()

@@ -30,7 +30,7 @@ func prune(notes string) {
 	for _, info := range files {
 		var noted header
 		note := filepath.Join(notes, info.Name())
-		if readNote(note, &noted) != nil {
+		if readNote(note, nil, &noted) != nil {
 			continue
 		}
 		folder, _ := api.UnquotePath(noted.Folder)

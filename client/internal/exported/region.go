@@ -34,7 +34,7 @@ func readRegion(notes, folder, dir string) (*region, error) {
 		name, err := nameOf(folder, everyDir)
 		var noted header
 		if err == nil {
-			err = readNote(filepath.Join(notes, name), &noted, &r.targets)
+			r.targets, err = readListed(filepath.Join(notes, name), &noted)
 		}
 		if isMissing(err) {
 			r.targets, err = readFirstFormat(notes, folder, r.mark, dir)
@@ -63,7 +63,7 @@ func readFirstFormat(notes, folder, mark, dir string) ([]*target, error) {
 	}
 	name, err := nameOf(folder, dir)
 	if err == nil {
-		err = readNote(filepath.Join(notes, name), &noted, &noted.Files)
+		err = readNote(filepath.Join(notes, name), nil, &noted, &noted.Files)
 	}
 	if isMissing(err) {
 		return nil, nil
