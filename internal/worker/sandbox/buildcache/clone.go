@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,18 +24,31 @@ func (c *Caches) Clone(ctx context.Context, from string, room int64) (string, er
 	if err != nil {
 		return "", err
 	}
-	if err := (&cloner{ctx, room, map[uint64]string{}}).clone(from, to, true); err != nil {
+	cloner := &cloner{room: room, linked: map[uint64]string{}}
+	cloner.files, cloner.ctx = errgroup.WithContext(ctx)
+	cloner.files.SetLimit(copiesAtOnce)
+	err = cloner.clone(from, to, true)
+	err = cmp.Or(cloner.files.Wait(), err)
+	for i := 0; err == nil && i < len(cloner.last); i++ {
+		err = cloner.last[i]()
+	}
+	if err != nil {
 		c.Discard(to)
 		return "", err
 	}
 	return to, nil
 }
 
+const copiesAtOnce = 4
+
 type cloner struct {
-	ctx  context.Context
-	room int64
+	ctx   context.Context
+	room  int64
+	files *errgroup.Group
 	// linked has the first copy of each inode that has several names.
 	linked map[uint64]string
+	// last has what must wait for the files: their other names, and each folder's mode and times after all that is in it.
+	last []func() error
 }
 
 func (c *cloner) clone(from, to string, exists bool) error {
@@ -44,7 +58,8 @@ func (c *cloner) clone(from, to string, exists bool) error {
 	}
 	stat := info.Sys().(*syscall.Stat_t)
 	if first := c.linked[stat.Ino]; first != "" {
-		return os.Link(first, to)
+		c.last = append(c.last, func() error { return os.Link(first, to) })
+		return nil
 	} else if stat.Nlink > 1 && !info.IsDir() {
 		c.linked[stat.Ino] = to
 	}
@@ -55,19 +70,24 @@ func (c *cloner) clone(from, to string, exists bool) error {
 	switch info.Mode().Type() {
 	case fs.ModeDir:
 		err = c.cloneFolder(from, to, exists)
+		c.last = append(c.last, func() error { return describeAs(info, to) })
 	case 0:
-		err = cloneFile(from, to)
+		c.files.Go(func() error { return cmp.Or(cloneFile(from, to), describeAs(info, to)) })
 	case fs.ModeSymlink:
 		var target string
 		if target, err = os.Readlink(from); err == nil {
-			err = os.Symlink(target, to)
+			err = cmp.Or(os.Symlink(target, to), describeAs(info, to))
 		}
 	default:
 		err = fmt.Errorf("%s is no file, link or folder", from)
 	}
-	if err == nil {
-		err = os.Lchown(to, int(stat.Uid), int(stat.Gid))
-	}
+	return err
+}
+
+// describeAs gives a copy the owner, mode and times of its original.
+func describeAs(info fs.FileInfo, to string) error {
+	stat := info.Sys().(*syscall.Stat_t)
+	err := os.Lchown(to, int(stat.Uid), int(stat.Gid))
 	if err == nil && info.Mode().Type() != fs.ModeSymlink {
 		err = os.Chmod(to, info.Mode())
 	}
