@@ -105,6 +105,6 @@ func TestGitFailsIfItTakesFilesFromAnotherCommitThanItNamed(t *testing.T) {
 	c.sh("mkdir near far; echo 1 | tee near/f far/f")
 	contains(t, c.sh(`git checkout -qb side; echo 2 > near/f; git commit -qam Side; git checkout -q main
 		blob=$(echo 2 | git hash-object -w --stdin); far=$(printf '100644 blob %s\tf\n' $blob | git mktree)
-		git replace side^{tree} $(printf '040000 tree %s\t%s\n' $far far $far near | git mktree)
+		git update-ref refs/replace/$(git rev-parse side^{tree}) $(printf '040000 tree %s\t%s\n' $far far $far near | git mktree)
 		if git checkout -q side 2>&1; then echo done; fi`, "--dry-run"), `"far/f" was not written`)
 }

@@ -45,8 +45,14 @@ func (r *Result) copyCache(ctx context.Context, step *Step) (*Result, error) {
 		}
 		done()
 	}
-	cache, err := k.Caches.Clone(ctx, r.Cache, k.Caches.Free())
-	k.copies.remove(0, bytes)
+	var err error
+	cache := r.takeSpare(ctx)
+	if cache == "" {
+		cache, err = k.Caches.Clone(ctx, r.Cache, k.Caches.Free())
+	}
+	if k.copies.remove(0, bytes); err == nil && bytes >= leastSpareBytes && bytes <= min(k.Caches.Most(step.Limit), k.Caches.Free())/roomPerSpare {
+		r.makeSpare()
+	}
 	own := k.newResult(r.kind, cache)
 	own.copiedBytes = bytes
 	return own.unless(err)

@@ -38,6 +38,7 @@ type Result struct {
 	// credit is the CPU that checks may yet use before Go's builds are renewed.
 	credit time.Duration
 	usedAt time.Time
+	spare  *spare
 }
 
 // IsShared reports whether no program may write to the result's Cache.
@@ -204,6 +205,9 @@ func (r *Result) Release(cpu time.Duration) {
 		return
 	}
 	r.keeper.copies.remove(r.copiedBytes, 0)
+	if r.spare != nil {
+		go r.spare.discard(r.keeper.Caches)
+	}
 	if r.Cache != "" {
 		r.keeper.Caches.Discard(r.Cache)
 	}
