@@ -102,7 +102,7 @@ func TestGitHasEveryFileWhereItsSourcesDoNotBoundIt(t *testing.T) {
 
 func TestGitFailsIfItTakesFilesFromAnotherCommitThanItNamed(t *testing.T) {
 	c := upSmall(t)
-	c.sh("mkdir near far; echo 1 | tee near/f far/f")
+	c.sh("mkdir near far; echo 1 | tee top near/f far/f")
 	contains(t, c.sh(`git checkout -qb side; echo 2 > near/f; git commit -qam Side; git checkout -q main
 		blob=$(echo 2 | git hash-object -w --stdin); far=$(printf '100644 blob %s\tf\n' $blob | git mktree)
 		git update-ref refs/replace/$(git rev-parse side^{tree}) $(printf '040000 tree %s\t%s\n' $far far $far near | git mktree)
