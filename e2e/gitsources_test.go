@@ -24,7 +24,8 @@ var (
 		"git cherry-pick side", "git revert --no-edit side", "git revert --no-edit REV", "git reset -q --hard side", "git reset -q side",
 		"git reset -q --hard REV", "git stash -q; git switch -q side; git stash pop -q", "git stash -q; git checkout -q REV; git stash apply -q",
 		"git add -A; git commit -qm N", "git checkout FILE", "git reset FILE", "git tag side REV; git checkout -q side",
-		"git rebase -q side", "git rebase -q main", "git rebase --abort", "git add -A; GIT_EDITOR=true git rebase --continue",
+		"git rebase -q side", "git rebase -q side", "git rebase -q REV", "git -c merge.directoryRenames=true rebase -q side",
+		"git rebase -q main", "git rebase --abort", "git add -A; GIT_EDITOR=true git rebase --continue",
 	}
 )
 
@@ -33,7 +34,8 @@ func TestRandomCheckoutsAndMergesActAsInAClone(t *testing.T) {
 	c := upSmall(t)
 	origin := c.deepClone()
 	const state = `echo exit $?; git status --porcelain; git ls-files -s; git log -1 --format=%s
-		/usr/bin/find . -name .git -prune -o -type f -exec cksum {} + -o -type l -print | sort; echo ====`
+		/usr/bin/find . -name .git -prune -o ! -type d -printf '%p %y %l\n' | sort
+		/usr/bin/find . -name .git -prune -o -type f -print0 | sort -z | xargs -0 /bin/grep -H ''; echo ====`
 	words := regexp.MustCompile(`FILE|DIR|REV|NAME|N\b`)
 	for _, seed := range sequenceSeeds(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -41,7 +43,8 @@ func TestRandomCheckoutsAndMergesActAsInAClone(t *testing.T) {
 		files, dirs := []string{pick(gitFiles...), pick(gitFiles...), pick(gitFiles...)}, []string{pick(gitDirs...), pick(gitDirs...)}
 		edit := func() string { return pick(sideEdits...) }
 		steps := []string{
-			"git checkout -qb side", edit(), edit(), "git add -A; git commit -qm Side; git checkout -q main", edit(), edit(), "git add -A; git commit -qm Main",
+			"git checkout -qb side", edit(), pick("git add -A; git commit -qm Early", "true"), edit(), "git add -A; git commit -qm Side; git checkout -q main",
+			edit(), pick("git add -A; git commit -qm Early", "true"), edit(), "git add -A; git commit -qm Main",
 		}
 		for range 3 {
 			steps = append(steps, pick(edit(), "true"), pick(sourceSteps...), pick(sourceSteps...))
@@ -70,7 +73,8 @@ func TestGitReadsNoIndexOfEveryFileForCommitsThatItNames(t *testing.T) {
 	output := c.sh(`export GIT_TRACE2_PERF=/tmp/trace
 		{ git checkout -b side; echo 2 >> a/f; git commit -am Side; git checkout main; git merge side; git reset --hard HEAD~1
 		echo 2 >> b/f; git commit -am Main; git merge --no-commit side; git merge --abort; git cherry-pick side; git revert --no-edit HEAD
-		echo 3 >> b/f; git stash; git switch -c other main; git stash pop; git checkout b/f; git switch -; git merge -m Both side; } >&2
+		echo 3 >> b/f; git stash; git switch -c other main; git stash pop; git checkout b/f; git switch -; git merge -m Both side
+		git switch other; git rebase side; git rebase side; git switch side; git rebase other; } >&2
 		grep -o 'read/cache_nr:.*' /tmp/trace | cut -d: -f2 | sort -n | tail -1`, "--dry-run")
 	if most, err := strconv.Atoi(strings.TrimSpace(output)); err != nil || most >= untouched {
 		t.Errorf("the largest index had %q entries", output)
@@ -89,6 +93,8 @@ func TestGitHasEveryFileWhereItsSourcesDoNotBoundIt(t *testing.T) {
 		sides("echo 1 > d/new", "true") + "mkdir -p d/new/in; echo precious > d/new/in/f; git merge side",
 		sides("mkdir d/new; echo 1 > d/new/f", "true") + "echo precious > d/new; git cherry-pick side",
 		sides("mv z moved", "mkdir z/new; echo 1 > z/new/f") + "git merge side",
+		sides("mv z moved", "mkdir z/new; echo 1 > z/new/f") + "git rebase side",
+		sides("echo 1 > d/new", "echo 1 > d/other") + "echo precious > d/new; git rebase side",
 		sides("mkdir d/new; echo 1 > d/new/f", "echo 1 > d/new") + "echo precious > d/new~HEAD; git merge side",
 		"git branch both origin/main~1; git tag both; git checkout both",
 	} {

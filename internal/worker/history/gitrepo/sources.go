@@ -58,7 +58,7 @@ func (c *call) staysInCone(s *state, changes staged) bool {
 		return false
 	}
 	roots := []gitformat.ID{s.trunk.tip().root.id}
-	for _, text := range append([]string{c.head().String()}, c.Sources...) {
+	for _, text := range slices.Concat([]string{c.head().String()}, c.Sources, c.Replayed) {
 		id, _ := gitformat.ParseID(text)
 		commit, err := c.readCommit(id)
 		if err != nil || c.has(replacements+"/"+text) {
@@ -77,15 +77,37 @@ func (c *call) staysInCone(s *state, changes staged) bool {
 	if merges && !c.isAsHead(s, changes) { // the index is one side of the merge
 		return false
 	}
-	w := walk{Repository: c.Repository}
+	w, way := walk{Repository: c.Repository}, replay{from: len(roots) - len(c.Replayed), lasting: cone{}}
 	return w.agreeOutside(s.cone, "", roots, func(path string, nodes []gitformat.Node) bool {
-		if merges && mayBeRenamed(nodes) {
+		if len(c.Replayed) > 0 {
+			way.note(path, nodes)
+		} else if merges && mayBeRenamed(nodes) {
 			return false
 		}
 		return !slices.ContainsFunc(nodes[atHead:], func(node gitformat.Node) bool {
 			return node.Mode != 0 && (untracked[path] || s.cone[path] && !node.IsTree())
 		})
-	})
+	}) && !slices.ContainsFunc(way.shared, func(dir string) bool { return !way.lasting[dir] })
+}
+
+// A replay stands in for mayBeRenamed in a rebase, whose later merges have a side that is no commit yet.
+type replay struct {
+	// from is the position of the first replayed commit.
+	from int
+	// shared are the directories that both sides change, and lasting those with a file that every commit has.
+	shared  []string
+	lasting cone
+}
+
+func (r *replay) note(path string, nodes []gitformat.Node) {
+	isNoFile := func(node gitformat.Node) bool { return node.Mode == 0 || node.IsTree() }
+	switch all := nodes[atHead:]; {
+	case !slices.ContainsFunc(all, isNoFile) || allEqual(all) && all[0].IsTree():
+		r.lasting.add(keys.Parent(path))
+	case slices.ContainsFunc(all, gitformat.Node.IsTree) &&
+		!allEqual(nodes[atTheirs:r.from]) && !allEqual(slices.Concat(nodes[r.from:], nodes[atBase:atBase+1])):
+		r.shared = append(r.shared, path)
+	}
 }
 
 // mayBeRenamed reports whether one side of a merge has removed a directory that the other has changed. Git may then move the

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,47 +27,81 @@ func wholeCommand(pattern string) string {
 var (
 	goesTo = lazy.Regexp(wholeCommand(`(?:checkout(?: (?:QUIET|--detach|-q?b WORD))*|switch(?: (?:QUIET|--detach|-q?c WORD))*` +
 		`|reset(?: (?:QUIET|--hard|--mixed))*) COMMIT(?: (?:QUIET))?`))
-	merges = lazy.Regexp(wholeCommand(`merge` + mergeOptions + ` COMMIT` + mergeOptions))
-	picks  = lazy.Regexp(wholeCommand(`(?:cherry-pick|revert)(?: (?:-x|--no-edit))* COMMIT(?: --no-edit)?`))
-	pops   = lazy.Regexp(wholeCommand(`stash (?:pop|apply)(?: (?:QUIET))?(?: (stash@\{\d+\}))?`))
+	merges  = lazy.Regexp(wholeCommand(`merge` + mergeOptions + ` COMMIT` + mergeOptions))
+	picks   = lazy.Regexp(wholeCommand(`(?:cherry-pick|revert)(?: (?:-x|--no-edit))* COMMIT(?: --no-edit)?`))
+	rebases = lazy.Regexp(wholeCommand(`rebase(?: (?:QUIET))? COMMIT(?: (?:QUIET))?`))
+	pops    = lazy.Regexp(wholeCommand(`stash (?:pop|apply)(?: (?:QUIET))?(?: (stash@\{\d+\}))?`))
 )
 
 const mergeOptions = `(?: (?:QUIET|--no-edit|--ff|--no-ff|--ff-only|--squash|--no-commit|--no-verify|-m WORD))*`
 
 // mergeSettings are those that give a merge other options or another strategy, or that move its hooks.
-const mergeSettings = `^(pull\.twohead|branch\..*\.mergeoptions|stash\.index|core\.hookspath|hook\..*)$`
+const mergeSettings = `^(pull\.twohead|branch\..*\.mergeoptions|stash\.index|rebase\..*|core\.hookspath|hook\..*)$`
+
+// mostReplayed bounds the commits on each side of a rebase, all of which the worker compares.
+const mostReplayed = 64
 
 // addSources tells the worker every commit from which the command can take files, if those are sure.
 func (c *command) addSources(request *gitcall.Request) {
-	words := strings.Join(append([]string{c.name}, c.args...), "\x00")
-	var commits []string
-	if found := goesTo().FindStringSubmatch(words); found != nil {
-		if commits = c.answer(1, "rev-parse", commitNamed(found[1])); commits == nil && c.namesOnlyAFile(found[1]) {
-			commits = c.answer(1, "rev-parse", commitNamed("HEAD"))
+	words, name := strings.Join(append([]string{c.name}, c.args...), "\x00"), ""
+	is := func(pattern func() *regexp.Regexp) bool {
+		found := pattern().FindStringSubmatch(words)
+		if found != nil {
+			name = found[1]
 		}
-	} else if words == "merge\x00--abort" {
-		commits = c.answer(1, "rev-parse", commitNamed("HEAD"))
-	} else if found := merges().FindStringSubmatch(words); found != nil && found[1] != "FETCH_HEAD" && c.mergesPlainly() {
-		if theirs := c.answer(1, "rev-parse", commitNamed(found[1])); theirs != nil {
-			commits = withBase(theirs, c.answer(1, "merge-base", "--all", "HEAD", theirs[0]))
-		}
-	} else if found := picks().FindStringSubmatch(words); found != nil && c.mergesPlainly() {
-		commits = c.answer(2, "rev-parse", commitNamed(found[1]), commitNamed(found[1])+"^@")
-		if c.name == "revert" {
-			slices.Reverse(commits)
-		}
-	} else if found := pops().FindStringSubmatch(words); found != nil && c.mergesPlainly() {
-		stash := cmp.Or(found[1], "refs/stash@{0}")
-		commits = c.answer(3, "rev-parse", commitNamed(stash), commitNamed(stash)+"^@") // a fourth has untracked files
+		return found != nil
 	}
-	request.Sources = commits
+	switch {
+	case is(goesTo):
+		if request.Sources = c.commit(name); request.Sources == nil && c.namesOnlyAFile(name) {
+			request.Sources = c.commit("HEAD")
+		}
+	case words == "merge\x00--abort":
+		request.Sources = c.commit("HEAD")
+	case words == "rebase\x00--abort" && contentOf("rebase-apply/orig-head") == "":
+		request.Sources = c.commit(contentOf("rebase-merge/orig-head"))
+	case is(merges) && name != "FETCH_HEAD" && c.mergesPlainly():
+		request.Sources = c.withBase(name)
+	case is(picks) && c.mergesPlainly():
+		if request.Sources = c.withParents(name, 1); c.name == "revert" {
+			slices.Reverse(request.Sources)
+		}
+	case is(pops) && c.mergesPlainly():
+		request.Sources = c.withParents(cmp.Or(name, "refs/stash@{0}"), 2) // a third has untracked files
+	case is(rebases) && c.mergesPlainly("pre-rebase", "post-checkout", "prepare-commit-msg", "post-commit"):
+		request.Sources, request.Replayed = c.sidesOfRebase(name)
+	}
 }
 
-func withBase(theirs, base []string) []string {
-	if base == nil {
-		return nil
+func (c *command) commit(name string) []string { return c.answer(1, 1, "rev-parse", commitNamed(name)) }
+
+func (c *command) withParents(name string, count int) []string {
+	return c.answer(1+count, 1+count, "rev-parse", commitNamed(name), commitNamed(name)+"^@")
+}
+
+// withBase returns a commit and its merge base with HEAD, if there is just one.
+func (c *command) withBase(name string) []string {
+	if theirs := c.commit(name); theirs != nil {
+		if base := c.answer(1, 1, "merge-base", "--all", "HEAD", theirs[0]); base != nil {
+			return append(theirs, base...)
+		}
 	}
-	return append(theirs, base...)
+	return nil
+}
+
+func (c *command) sidesOfRebase(name string) (sources, replayed []string) {
+	if sources = c.withBase(name); sources == nil {
+		return nil, nil
+	}
+	list, theirs := []string{"rev-list", fmt.Sprint("--max-count=", mostReplayed+1)}, sources[0]
+	if replayed = c.answer(0, mostReplayed, append(list, theirs+"..HEAD")...); replayed != nil && len(replayed) == 0 {
+		return sources[:1], nil // it only goes forward
+	}
+	upstream := c.answer(0, mostReplayed, append(list, "HEAD.."+theirs)...)
+	if replayed == nil || upstream == nil || c.answer(0, 0, append(list, "--merges", theirs+"..HEAD")...) == nil {
+		return nil, nil
+	}
+	return append(sources, upstream...), replayed
 }
 
 func commitNamed(word string) string {
@@ -75,15 +111,15 @@ func commitNamed(word string) string {
 	return word + "^{commit}"
 }
 
-// answer returns the ids that git prints. It returns none unless they are so many, and git has nothing to warn of, such as
+// answer returns the ids that git prints. It returns nil unless they are so many, and git has nothing to warn of, such as
 // a name that is both a tag and a branch.
-func (c *command) answer(count int, args ...string) []string {
+func (c *command) answer(least, most int, args ...string) []string {
 	var warnings bytes.Buffer
 	ask := c.question(slices.Concat([]string{"-c", "core.warnAmbiguousRefs=true"}, args)...)
 	ask.Stderr = &warnings
 	output, err := ask.Output()
-	if ids := strings.Fields(string(output)); err == nil && warnings.Len() == 0 && len(ids) == count {
-		return ids
+	if ids := strings.Fields(string(output)); err == nil && warnings.Len() == 0 && len(ids) >= least && len(ids) <= most {
+		return append([]string{}, ids...)
 	}
 	return nil
 }
@@ -94,9 +130,9 @@ func (c *command) question(args ...string) *exec.Cmd {
 	return ask
 }
 
-// mergesPlainly reports whether a merge has git's default strategy, and no hook that runs before its files are written.
-func (c *command) mergesPlainly() bool {
-	for _, hook := range []string{"reference-transaction", "post-index-change"} {
+// mergesPlainly reports whether a merge has git's default strategy, and no hook that runs before its last files are written.
+func (c *command) mergesPlainly(hooks ...string) bool {
+	for _, hook := range append(hooks, "reference-transaction", "post-index-change") {
 		if _, err := os.Lstat(gitDir + "/hooks/" + hook); !errors.Is(err, os.ErrNotExist) {
 			return false
 		}
