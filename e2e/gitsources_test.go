@@ -23,7 +23,9 @@ var (
 		"git -c merge.autoStash=true merge -q --no-edit side", "git -c pull.twohead=subtree merge -q --no-edit side",
 		"git cherry-pick side", "git revert --no-edit side", "git revert --no-edit REV", "git reset -q --hard side", "git reset -q side",
 		"git reset -q --hard REV", "git stash -q; git switch -q side; git stash pop -q", "git stash -q; git checkout -q REV; git stash apply -q",
-		"git add -A; git commit -qm N", "git checkout FILE", "git reset FILE", "git tag side REV; git checkout -q side",
+		"git pull -q --rebase origin main", "git pull -q --no-rebase --no-edit origin main",
+		"git checkout -qb oldN REV; echo N >> FILE; git commit -qam N; git pull -q --rebase origin main",
+		"git checkout -qf side", "git checkout -qB other side", "git add -A; git commit -qm N", "git checkout FILE", "git reset FILE", "git tag side REV; git checkout -q side",
 		"git rebase -q side", "git rebase -q side", "git rebase -q REV", "git -c merge.directoryRenames=true rebase -q side",
 		"git rebase -q main", "git rebase --abort", "git add -A; GIT_EDITOR=true git rebase --continue",
 	}
@@ -70,11 +72,13 @@ func TestGitReadsNoIndexOfEveryFileForCommitsThatItNames(t *testing.T) {
 	c := upSmall(t)
 	const untouched = 100
 	c.sh(fmt.Sprintf("mkdir a b far; echo 1 | tee a/f b/f; cd far; seq %d | xargs touch", untouched))
+	c.sh("echo 0 > a/new")
 	output := c.sh(`export GIT_TRACE2_PERF=/tmp/trace
 		{ git checkout -b side; echo 2 >> a/f; git commit -am Side; git checkout main; git merge side; git reset --hard HEAD~1
 		echo 2 >> b/f; git commit -am Main; git merge --no-commit side; git merge --abort; git cherry-pick side; git revert --no-edit HEAD
 		echo 3 >> b/f; git stash; git switch -c other main; git stash pop; git checkout b/f; git switch -; git merge -m Both side
-		git switch other; git rebase side; git rebase side; git switch side; git rebase other; } >&2
+		git switch other; git rebase side; git rebase side; git switch side; git rebase other
+		git pull --rebase origin main; git switch -c late origin/main; git reset --hard HEAD~1; echo 4 >> b/f; git commit -am Late; git pull --rebase origin main; } >&2
 		grep -o 'read/cache_nr:.*' /tmp/trace | cut -d: -f2 | sort -n | tail -1`, "--dry-run")
 	if most, err := strconv.Atoi(strings.TrimSpace(output)); err != nil || most >= untouched {
 		t.Errorf("the largest index had %q entries", output)

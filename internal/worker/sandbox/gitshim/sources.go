@@ -25,15 +25,17 @@ func wholeCommand(pattern string) string {
 }
 
 var (
-	goesTo = lazy.Regexp(wholeCommand(`(?:checkout(?: (?:QUIET|--detach|-q?b WORD))*|switch(?: (?:QUIET|--detach|-q?c WORD))*` +
+	goesTo = lazy.Regexp(wholeCommand(`(?:checkout(?: (?:QUIET|--detach|-q?f|--force|-q?[bB] WORD))*|switch(?: (?:QUIET|--detach|-q?[cC] WORD))*` +
 		`|reset(?: (?:QUIET|--hard|--mixed))*) COMMIT(?: (?:QUIET))?`))
-	merges  = lazy.Regexp(wholeCommand(`merge` + mergeOptions + ` COMMIT` + mergeOptions))
-	picks   = lazy.Regexp(wholeCommand(`(?:cherry-pick|revert)(?: (?:-x|--no-edit))* COMMIT(?: --no-edit)?`))
-	rebases = lazy.Regexp(wholeCommand(`rebase(?: (?:QUIET))? COMMIT(?: (?:QUIET))?`))
-	pops    = lazy.Regexp(wholeCommand(`stash (?:pop|apply)(?: (?:QUIET))?(?: (stash@\{\d+\}))?`))
+	merges      = lazy.Regexp(wholeCommand(`merge` + mergeOptions + ` COMMIT` + mergeOptions))
+	picks       = lazy.Regexp(wholeCommand(`(?:cherry-pick|revert)(?: (?:-x|--no-edit))* COMMIT(?: --no-edit)?`))
+	rebases     = lazy.Regexp(wholeCommand(`rebase(?: (?:QUIET))? COMMIT(?: (?:QUIET))?`))
+	rebasesFrom = lazy.Regexp(wholeCommand(`rebase(?: (?:QUIET|--no-autostash))* --onto COMMIT [0-9a-f]{40}`)) // as pull runs it
+	pulls       = lazy.Regexp(wholeCommand(`pull(?: (?:QUIET|--no-edit|--rebase|--no-rebase|--ff-only))*(?: (origin)(?: main)?)?`))
+	pops        = lazy.Regexp(wholeCommand(`stash (?:pop|apply)(?: (?:QUIET))?(?: (stash@\{\d+\}))?`))
 )
 
-const mergeOptions = `(?: (?:QUIET|--no-edit|--ff|--no-ff|--ff-only|--squash|--no-commit|--no-verify|-m WORD))*`
+const mergeOptions = `(?: (?:QUIET|--no-edit|--ff|--no-ff|--ff-only|--squash|--no-commit|--no-verify|--no-autostash|-m WORD))*`
 
 // mergeSettings are those that give a merge other options or another strategy, or that move its hooks.
 const mergeSettings = `^(pull\.twohead|branch\..*\.mergeoptions|stash\.index|rebase\..*|core\.hookspath|hook\..*)$`
@@ -60,7 +62,7 @@ func (c *command) addSources(request *gitcall.Request) {
 		request.Sources = c.commit("HEAD")
 	case words == "rebase\x00--abort" && contentOf("rebase-apply/orig-head") == "":
 		request.Sources = c.commit(contentOf("rebase-merge/orig-head"))
-	case is(merges) && name != "FETCH_HEAD" && c.mergesPlainly():
+	case is(merges) && (name != "FETCH_HEAD" || fetchedOne()) && c.mergesPlainly():
 		request.Sources = c.withBase(name)
 	case is(picks) && c.mergesPlainly():
 		if request.Sources = c.withParents(name, 1); c.name == "revert" {
@@ -68,9 +70,30 @@ func (c *command) addSources(request *gitcall.Request) {
 		}
 	case is(pops) && c.mergesPlainly():
 		request.Sources = c.withParents(cmp.Or(name, "refs/stash@{0}"), 2) // a third has untracked files
-	case is(rebases) && c.mergesPlainly("pre-rebase", "post-checkout", "prepare-commit-msg", "post-commit"):
+	case is(rebases) && c.mergesPlainly(rebaseHooks...):
 		request.Sources, request.Replayed = c.sidesOfRebase(name)
+	case is(rebasesFrom) && c.mergesPlainly(rebaseHooks...):
+		if sources, replayed := c.sidesOfRebase(name); replayed != nil && slices.Contains(sources[:2], c.args[len(c.args)-1]) {
+			request.Sources, request.Replayed = sources, replayed
+		}
+	case is(pulls) && c.mergesPlainly() && c.findsNone("config", "--get-regexp", `^remote\..*\.fetch$`, "!:refs/remotes/"):
+		request.Sources = c.commit("HEAD") // which its fetch cannot move. Its merge or rebase is a command of its own
 	}
+}
+
+// rebaseHooks run before a rebase has written its last files.
+var rebaseHooks = []string{"pre-rebase", "post-checkout", "prepare-commit-msg", "post-commit"}
+
+// fetchedOne reports whether FETCH_HEAD has no commit to merge but its first.
+func fetchedOne() bool {
+	first, others, _ := strings.Cut(contentOf("FETCH_HEAD"), "\n")
+	const unwanted = "\tnot-for-merge\t"
+	for line := range strings.Lines(others) {
+		if !strings.Contains(line, unwanted) {
+			return false
+		}
+	}
+	return !strings.Contains(first, unwanted)
 }
 
 func (c *command) commit(name string) []string { return c.answer(1, 1, "rev-parse", commitNamed(name)) }
