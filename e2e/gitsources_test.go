@@ -49,7 +49,7 @@ func TestRandomCheckoutsAndMergesActAsInAClone(t *testing.T) {
 			edit(), pick("git add -A; git commit -qm Early", "true"), edit(), "git add -A; git commit -qm Main",
 		}
 		for range 3 {
-			steps = append(steps, pick(edit(), "true"), pick(sourceSteps...), pick(sourceSteps...))
+			steps = append(steps, pick(edit(), edit(), "true"), pick("git add -A", "git reset -q --soft HEAD~1", "true", "true"), pick(sourceSteps...), pick(sourceSteps...))
 		}
 		script := "set +e; export LC_ALL=C\n"
 		for n := range steps {
@@ -96,6 +96,8 @@ func TestGitHasEveryFileWhereItsSourcesDoNotBoundIt(t *testing.T) {
 		sides("echo 1 > d/new", "true") + "echo precious > d/new; git checkout side",
 		sides("echo 1 > d/new", "true") + "mkdir -p d/new/in; echo precious > d/new/in/f; git merge side",
 		sides("mkdir d/new; echo 1 > d/new/f", "true") + "echo precious > d/new; git cherry-pick side",
+		sides("mkdir d/new; echo 1 > d/new/f", "true") + "echo precious > d/new; git add d; git switch side",
+		sides("mkdir d/new; echo 1 > d/new/f", "true") + "echo precious > d/new; git add d; git merge --ff-only side",
 		sides("mv z moved", "mkdir z/new; echo 1 > z/new/f") + "git merge side",
 		sides("mv z moved", "mkdir z/new; echo 1 > z/new/f") + "git rebase side",
 		sides("echo 1 > d/new", "echo 1 > d/other") + "echo precious > d/new; git rebase side",

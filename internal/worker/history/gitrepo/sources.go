@@ -84,11 +84,14 @@ func (c *call) staysInCone(s *state, changes staged) bool {
 		} else if merges && mayBeRenamed(nodes) {
 			return false
 		}
-		return !slices.ContainsFunc(nodes[atHead:], func(node gitformat.Node) bool {
-			return node.Mode != 0 && (untracked[path] || s.cone[path] && !node.IsTree())
-		})
+		if s.cone[path] && (len(changes[path]) > 0 || slices.ContainsFunc(nodes, isFile)) { // a directory may replace a file, or the reverse
+			return false
+		}
+		return !untracked[path] || !slices.ContainsFunc(nodes[atHead:], func(node gitformat.Node) bool { return node.Mode != 0 })
 	}) && !slices.ContainsFunc(way.shared, func(dir string) bool { return !way.lasting[dir] })
 }
+
+func isFile(node gitformat.Node) bool { return node.Mode != 0 && !node.IsTree() }
 
 // A replay stands in for mayBeRenamed in a rebase, whose later merges have a side that is no commit yet.
 type replay struct {
@@ -100,7 +103,7 @@ type replay struct {
 }
 
 func (r *replay) note(path string, nodes []gitformat.Node) {
-	isNoFile := func(node gitformat.Node) bool { return node.Mode == 0 || node.IsTree() }
+	isNoFile := func(node gitformat.Node) bool { return !isFile(node) }
 	switch all := nodes[atHead:]; {
 	case !slices.ContainsFunc(all, isNoFile) || allEqual(all) && all[0].IsTree():
 		r.lasting.add(keys.Parent(path))
