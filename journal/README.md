@@ -233,3 +233,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [fixes-held-back](fixes-held-back.md) | Which fixes waited for a later run of CI? |
 | [costs-of-exact-fixes](costs-of-exact-fixes.md) | What did ending the guesses of imports, git and checks cost? |
 | [a-retry-knows-its-way](a-retry-knows-its-way.md) | What do long and wide runs wait for at the brief's size, and what is the least that they could? |
+| [checkouts-with-known-sources](checkouts-with-known-sources.md) | When can a checkout or a merge do without an index of every file, and lose nothing? |
