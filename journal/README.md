@@ -234,3 +234,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [costs-of-exact-fixes](costs-of-exact-fixes.md) | What did ending the guesses of imports, git and checks cost? |
 | [a-retry-knows-its-way](a-retry-knows-its-way.md) | What do long and wide runs wait for at the brief's size, and what is the least that they could? |
 | [checkouts-with-known-sources](checkouts-with-known-sources.md) | When can a checkout or a merge do without an index of every file, and lose nothing? |
+| [inside-an-attempt](inside-an-attempt.md) | Where does a mounted run wait, and which round trips can go? |

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -9,48 +10,58 @@ import (
 
 var someDirectory = &pb.Entry{Kind: pb.Entry_DIRECTORY}
 
-// vouched is a path that the stores lately knew to be unchanged since the branch's version. It exists, so the
-// directories above it still do too.
+// vouched is a path that the stores lately knew to be unchanged since the branch's version, as were those above it.
 type vouched struct {
 	path string
 	at   time.Time
 }
 
-// PrefetchDescent is Prefetch for each path from dir down to target, which is at or below it. It asks only about the
-// target, since whatever is above something that exists is a directory.
+// PrefetchDescent is Prefetch for each path from dir down to target, which is at or below it. Whatever is above
+// something that exists is a directory, so it asks about those only if the target is missing, and then all at once.
 func (f FS) PrefetchDescent(dir, target string) {
 	b := f.Branch
 	version, snapshot, asks, aged := func() (uint64, Snapshot, bool, bool) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if !b.wouldAsk(target) {
+		if !b.isUnmet(target) {
 			target = dir
 		}
-		return b.version, b.snapshot, b.wouldAsk(target), b.shouldAdvance()
+		return b.version, b.snapshot, b.isUnmet(target), b.shouldAdvance()
 	}()
 	if !asks {
 		return
 	}
+	// It returns nothing after an error, which whoever needs one of the entries will meet again.
+	lookup := func(paths []string) (found []*pb.Entry) {
+		switch found = cachedIn(snapshot, paths, aged); {
+		case found != nil:
+		case aged:
+			found, _ = snapshot.Current(b.ctx, pb.Space_PATHS, paths)
+		default:
+			found, _ = snapshot.Lookup(b.ctx, paths, true)
+		}
+		return found
+	}
 	paths := []string{target}
-	var found []*pb.Entry
-	var err error // whoever needs one of the entries will meet it again
-	if aged {
-		found, err = snapshot.Current(b.ctx, pb.Space_PATHS, paths)
-	} else {
-		found, err = snapshot.Lookup(b.ctx, paths, true)
+	for above := keys.Parent(target); len(above) >= len(dir); above = keys.Parent(above) {
+		paths = append(paths, above)
+	}
+	found := lookup(paths[:1])
+	switch {
+	case len(found) == 0:
+		return
+	case found[0].Kind != pb.Entry_MISSING:
+		found = append(found, slices.Repeat([]*pb.Entry{someDirectory}, len(paths)-1)...)
+	case len(paths) > 1:
+		found = append(found, lookup(paths[1:])...)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err != nil || len(found) == 0 || b.version != version {
+	if b.version != version {
 		return
 	}
-	if found[0].Kind != pb.Entry_MISSING {
-		for above := keys.Parent(target); len(above) >= len(dir); above = keys.Parent(above) {
-			paths, found = append(paths, above), append(found, someDirectory)
-		}
-		if aged {
-			b.vouched = vouched{target, b.world.Now()}
-		}
+	if aged && len(found) == len(paths) {
+		b.vouched = vouched{target, b.world.Now()}
 	}
 	b.keepAhead(paths, found)
 }

@@ -43,8 +43,12 @@ func (f FS) StatWouldAsk(path string) bool {
 }
 
 func (b *Branch) wouldAsk(path string) bool {
-	return b.failure == nil && b.needsLookup(path) && b.snapshot.Cached(path, b.shouldAdvance()) == nil &&
-		b.atHand(path) == nil && b.checkPath(path) == nil
+	return b.isUnmet(path) && b.snapshot.Cached(path, b.shouldAdvance()) == nil
+}
+
+// isUnmet reports whether the branch would have to turn to its snapshot for a path.
+func (b *Branch) isUnmet(path string) bool {
+	return b.failure == nil && b.needsLookup(path) && b.atHand(path) == nil && b.checkPath(path) == nil
 }
 
 // ListWouldAsk reports whether a List would wait for the stores.

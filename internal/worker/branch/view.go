@@ -64,9 +64,13 @@ func (v *view) findPrefetchedDir(dir string) int {
 func (v *view) originOf(e *entry) origin { return origin{v.snapshot, e.path, e.base} }
 
 // cached returns the entries of some paths, or nil unless the worker has them all.
-func (v *view) cached(paths []string, onlyCurrent bool) (found []*pb.Entry) {
+func (v *view) cached(paths []string, onlyCurrent bool) []*pb.Entry {
+	return cachedIn(v.snapshot, paths, onlyCurrent)
+}
+
+func cachedIn(snapshot Snapshot, paths []string, onlyCurrent bool) (found []*pb.Entry) {
 	for _, path := range paths {
-		entry := v.snapshot.Cached(path, onlyCurrent)
+		entry := snapshot.Cached(path, onlyCurrent)
 		if entry == nil {
 			return nil
 		}

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,6 +82,73 @@ func TestAGuessedPathIsNeitherShownNorRecorded(t *testing.T) {
 	for path, want := range map[string]bool{"plain/d": true, "plain/d/f": false, "part/d/e": true, "part/d/e/f": false, "up/g": true, "link/d/f": false} {
 		if slices.Contains(effects.Reads, keys.File(path)) != want {
 			t.Errorf("%s counts as read: %v", path, !want)
+		}
+	}
+}
+
+// A warm workspace's snapshots have its files cached, and none of its folders.
+type warm struct{ *counting }
+
+func (w warm) At(version uint64) branch.Snapshot {
+	return warmSnapshot{w.counting.At(version), w.Workspace.At(version)}
+}
+
+type warmSnapshot struct {
+	branch.Snapshot
+	uncounted branch.Snapshot
+}
+
+func (s warmSnapshot) Cached(path string, _ bool) *pb.Entry {
+	if found, _ := s.uncounted.Lookup(context.Background(), []string{path}, true); found[0].Kind == pb.Entry_FILE {
+		return found[0]
+	}
+	return nil
+}
+
+func TestTheFoldersAboveACachedOrMissingFileTakeNoRoundTripsOfTheirOwn(t *testing.T) {
+	const folder = "a/b/c/d/e/f/g/h"
+	for name, wantTrips := range map[string]int32{"cached": 0, "missing": 2} {
+		for _, age := range []time.Duration{0, time.Minute} {
+			world := warm{&counting{Workspace: branchtest.New(t, map[string]string{folder + "/cached": ""})}}
+			fs := branch.FS{Branch: branch.New(t.Context(), world, branch.Options{Version: world.Head(), Guard: branch.Guard{Judge: world}})}
+			t.Cleanup(fs.Branch.Close)
+			world.Pass(age)
+			path, target := "", keys.Child(folder, name)
+			for next := range strings.SplitSeq(target, "/") { // as the kernel and the mount do
+				if path = keys.Child(path, next); fs.StatWouldAsk(path) {
+					fs.PrefetchDescent(path, target)
+				}
+				if _, err := fs.Stat(path); (err != nil) != (next == "missing") {
+					t.Fatalf("%s: %v", path, err)
+				}
+			}
+			if trips := world.trips.Load(); trips != wantTrips {
+				t.Errorf("a %s file took %d round trips, at an age of %v", name, trips, age)
+			}
+			effects, err := fs.Branch.Seal()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, key := range []keys.Key{keys.Dir("a"), keys.Dir(folder), keys.File(target)} {
+				if !slices.Contains(effects.Reads, key) {
+					t.Errorf("a read on the way to a %s file was not recorded, at an age of %v", name, age)
+				}
+			}
+		}
+	}
+}
+
+func TestAnOldBranchAsksWhoLooksOnlyIfItMustWait(t *testing.T) {
+	world := &counting{Workspace: branchtest.New(t, map[string]string{"a/b/f": "", "g": ""})}
+	asked := 0
+	fs := branch.FS{Branch: branch.New(t.Context(), world, branch.Options{Version: world.Head(), Guard: branch.Guard{Judge: world}})}
+	t.Cleanup(fs.Branch.Close)
+	fs.Program = func() string { asked++; return "cat" }
+	world.Pass(time.Minute)
+	fs.PrefetchDescent("a", "a/b/f")
+	for _, path := range []string{"a", "a/b", "a/b/f", "g"} {
+		if _, err := fs.Stat(path); err != nil || (asked > 0) != (path == "g") {
+			t.Errorf("%s: it has asked %d times: %v", path, asked, err)
 		}
 	}
 }
