@@ -27,9 +27,11 @@ type changeBudget struct {
 // earn is for a read that the cache answered, or might have with later news.
 func (b *changeBudget) earn() { b.spent = max(b.spent-tagsPerCall, 0) }
 
+func (b *changeBudget) isSpent() bool { return b.spent >= savedTags }
+
 // ask reports whether a request may ask for changes, and if so counts it as sent.
 func (b *changeBudget) ask(now time.Time) bool {
-	if b.spent >= savedTags || now.Sub(b.asked) < askTimeout {
+	if b.isSpent() || now.Sub(b.asked) < askTimeout {
 		return false
 	}
 	b.asked = now

@@ -34,6 +34,7 @@ type Client struct {
 	stores  sync.Map     // *store by address
 	met     atomic.Int32 // how many have been numbered
 	latency atomic.Int64 // a moving average of reads, in nanoseconds
+	lookups atomic.Int32 // that are waiting
 
 	files  *pathCache
 	blocks *shared[block, []byte]
@@ -85,6 +86,8 @@ type store struct {
 	reachedAt atomic.Int64
 	answered  atomic.Bool // a probe, ever
 	parcels   parcelCount
+	// catchingUp is set while it owes the answer to a call of CatchUp.
+	catchingUp atomic.Bool
 }
 
 // A group is a set of stores that hold the same shards, so that one request can serve all of those.

@@ -23,6 +23,8 @@ type lookup struct {
 
 func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, content bool) ([]*pb.Entry, error) {
 	l := &lookup{s, space, content, make([]*pb.Entry, len(names))}
+	s.client.lookups.Add(1)
+	defer s.client.lookups.Add(-1)
 	var retries retrier
 	defer retries.outage.end()
 	for {

@@ -25,6 +25,8 @@ type validity struct {
 	shard         int32
 	// open is set if the cache has been told of no change after through.
 	open bool
+	// reusedAt is the newest version at which it was wanted while open.
+	reusedAt uint64
 }
 
 // A changeCursor says that the cache has been told of all of a shard's changes after since, up to through.
@@ -45,6 +47,7 @@ type pathCache struct {
 	recent  *[1 << 17]uint64
 	cursors []changeCursor // by shard
 	budget  changeBudget
+	reuse   reuse
 }
 
 func newPathCache(runtime tasks.Runtime, capacity int64) *pathCache {
@@ -84,6 +87,9 @@ func (c *pathCache) answers(f *file, version uint64, onlyCurrent bool) bool {
 		return false
 	}
 	c.budget.earn()
+	if c.isOpen(&f.validity) {
+		c.reuse.note(f, version)
+	}
 	if !c.holds(&f.validity, version) {
 		return false
 	}
@@ -182,6 +188,11 @@ func (c *pathCache) changesAfter(shards int) []uint64 {
 	if len(c.cursors) == 0 {
 		c.cursors = make([]changeCursor, shards)
 	}
+	return c.positions()
+}
+
+// positions needs the mutex.
+func (c *pathCache) positions() []uint64 {
 	after := make([]uint64, len(c.cursors))
 	for shard := range after {
 		after[shard] = c.cursors[shard].through

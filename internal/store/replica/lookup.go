@@ -28,6 +28,11 @@ func (r *Replica) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
 // LookupWith is Lookup with a reply that lasts until scratch is used again.
 func (r *Replica) LookupWith(scratch *Scratch, request *pb.LookupRequest) (*pb.LookupReply, error) {
 	reply, sightings, size := &scratch.reply, scratch.sightings[:0], 0
+	if len(request.Names) == 0 { // it asks only what has changed
+		if err := r.reaches(request.Version); err != nil {
+			return nil, err
+		}
+	}
 	for _, text := range request.Names {
 		s := r.shards[storeapi.ShardOf(request.Space, text, len(r.shards))]
 		if err := s.covers(request.Version, request.Version); err != nil {
@@ -58,6 +63,19 @@ func (r *Replica) LookupWith(scratch *Scratch, request *pb.LookupRequest) (*pb.L
 	}
 	reply.Changes = r.pathChanges(request.ChangesAfter)
 	return reply, nil
+}
+
+// reaches returns a BehindError for the furthest shard, unless that has applied a version.
+func (r *Replica) reaches(version uint64) error {
+	furthest, err := uint64(0), ErrNotHeld
+	for _, s := range r.shards {
+		if at := s.at.Load(); at != nil && at.version >= version {
+			return nil
+		} else if at != nil && at.version >= furthest {
+			furthest, err = at.version, BehindError{s.number}
+		}
+	}
+	return err
 }
 
 // follows reports whether a file's content follows from its delta and an earlier version of it.

@@ -274,6 +274,21 @@ func TestReplicaStopsBeforeAMissingBody(t *testing.T) {
 	}
 }
 
+func TestALookupOfNoNamesWaitsToTellOfChangesUpToItsVersion(t *testing.T) {
+	log := storetest.NewLog(1)
+	d := newDisk(t, log)
+	log.AddFile("a", []byte("inline"))
+	ok(d.Stage(log.Entries[0].Pieces()))
+	request := &pb.LookupRequest{Version: 1, ChangesAfter: make([]uint64, storetest.Shards)}
+	if _, err := d.Lookup(request); !errors.Is(err, replica.ErrBehind) {
+		t.Fatalf("ahead of the replica, it ended with %v", err)
+	}
+	must(d.Apply(d.feed(0, 1, 2, 3)))
+	if changes := must(d.Lookup(request)).Changes; changes.Through[0] != 1 {
+		t.Fatalf("it tells of %v", changes)
+	}
+}
+
 func TestSpaceComesBack(t *testing.T) {
 	log := storetest.NewLog(2)
 	d := newDisk(t, log)
