@@ -8,3 +8,5 @@
 
 The first version missed `mv` from `/tmp`, which removes its target before it opens its source, and a backup inside the workspace, whose descriptor the worker cannot stat.
 A program that closes its source before it writes, a copy that has been copied again since the refresh, and `rm` of a rival's new file are still the agent's own edits.
+
+**Cost.** After a refresh, Python wrote 2,000 new files for 930, 1,000 and 980 ms of the worker's CPU, and for 870, 960 and 890 before, in turn on a busy machine. A check pays the same once git has handed out a file.

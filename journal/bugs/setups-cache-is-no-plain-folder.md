@@ -6,7 +6,7 @@
 - **Fix.** Each check gets [a plain copy](../exact-shortcuts.md), with its hard links and times. Copies wait for each other once they would take more room than they leave.
 - **Test.** The script of this name, and `TestEachCheckHasAPlainCopyOfWhatTheStepLeft`.
 
-After a step that only compiles Go, a check still has an overlay, since each package's tests have a sandbox of their own. Go makes no hard links, but a check cannot rename Go's folders. The script's case `go` shows that.
+After a step that only compiles Go, a check still has an overlay, since each package's tests have a sandbox of their own. Go makes no hard links, but a check cannot rename Go's folders. The script's case `go` shows that. A plain copy of Go's cache for each sandbox would mend it, and was not built.
 
 The copied files were older than the checkout, as its case `time` showed. Giving them new times was tried, and a second tester broke it: all fell in the check's own second, so Python ran old bytecode and a bad change landed, and `tar --compare` refused a good one. That tester also filled a disk with twelve copies, and found that git takes a copied work tree for edited. A step that leaves one now runs each time.
 
