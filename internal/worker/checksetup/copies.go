@@ -50,8 +50,9 @@ func (r *Result) copyCache(ctx context.Context, step *Step) (*Result, error) {
 	if cache == "" {
 		cache, err = k.Caches.Clone(ctx, r.Cache, k.Caches.Free())
 	}
-	if k.copies.remove(0, bytes); err == nil && bytes >= leastSpareBytes && bytes <= min(k.Caches.Most(step.Limit), k.Caches.Free())/roomPerSpare {
-		r.makeSpare()
+	k.copies.remove(0, bytes)
+	if room := min(k.Caches.Most(step.Limit), k.Caches.Free()) / roomPerSpare; err == nil && bytes >= leastSpareBytes && bytes <= room {
+		r.makeSpare(room)
 	}
 	own := k.newResult(r.kind, cache)
 	own.copiedBytes = bytes

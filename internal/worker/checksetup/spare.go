@@ -19,7 +19,8 @@ type spare struct {
 }
 
 // makeSpare starts one, unless there is one. The caller holds the result, and so does whoever takes the spare.
-func (r *Result) makeSpare() {
+// A copy has no holes, so it may need more room than the result was measured at.
+func (r *Result) makeSpare(room int64) {
 	k := r.keeper
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -32,7 +33,7 @@ func (r *Result) makeSpare() {
 	go func() {
 		defer close(s.done)
 		defer stop()
-		s.cache, _ = k.Caches.Clone(ctx, r.Cache, k.Caches.Free()) // the check that copies for itself meets the error too
+		s.cache, _ = k.Caches.Clone(ctx, r.Cache, room) // without it, the next check copies for itself
 	}()
 }
 

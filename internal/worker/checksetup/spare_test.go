@@ -1,6 +1,7 @@
 package checksetup
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,5 +45,22 @@ func TestACheckFindsItsCopyMadeAndUntouched(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the dropped result has left", copies())
 		}
+	}
+}
+
+func TestNoSpareTakesMoreThanItsPartOfTheRoom(t *testing.T) {
+	const limit = 2 * leastSpareBytes * roomPerSpare
+	f := newFixture(t)
+	for range 2 {
+		step := f.step("red", "make", "a")
+		step.Limit, step.Run = limit, func(_ []string, cache string) (time.Duration, error) {
+			return 0, errors.Join(os.WriteFile(cache+"/holes", make([]byte, leastSpareBytes), 0o600), os.Truncate(cache+"/holes", limit/4))
+		}
+		result, err := f.keeper.Prepare(t.Context(), step)
+		f.must(err)
+		result.Release(0)
+	}
+	if spare := f.keeper.kept["red"][0].takeSpare(t.Context()); spare != "" {
+		t.Error("it has made", spare)
 	}
 }
