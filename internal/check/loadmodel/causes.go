@@ -71,8 +71,6 @@ func (w *world) sampleWaits() {
 
 func doing(a *agent, r *api.Reservation) string {
 	switch {
-	case r.Parked && a.current.start.ByAge:
-		return "parked-byage"
 	case r.Parked:
 		return "parked"
 	case !a.current.over:
@@ -98,11 +96,11 @@ func (w *world) endOfChain(run string, next map[string]string) string {
 
 // explain names the largest causes of the added wait of a tally's slowest hundredth.
 func (t *tally) explain() string {
-	const shown = 6
+	const shown = 3
 	var all float32
 	p99, sums := t.wait(0.99), map[cause]float32{}
 	for _, d := range t.delays {
-		if d.total < p99 && p99 < 1e30 {
+		if d.total < p99 {
 			continue
 		}
 		rest := d.total

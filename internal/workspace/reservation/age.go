@@ -53,22 +53,13 @@ func (o *Owner) lastBeforeToken() bool { return o.Aborts >= limits.Attempts-2 }
 func (o *Owner) holdsByAge() bool { return o.ByAge }
 
 func (o *Owner) olderThan(other *Owner) bool {
-	if zOR > 0 {
-		return o.Serial < other.Serial
-	}
 	return cmp.Or(cmp.Compare(o.Fork, other.Fork), cmp.Compare(o.Serial, other.Serial)) < 0
 }
 
 // respects reports whether a writer waits for a reader that holds one of its keys by age.
 func (t *Table) respects(writer *Owner, request Request, reader *Owner, l *lock) bool {
 	switch {
-	case zNS > 0 && request.Purpose == Start && len(l.readers) >= int(zNS):
-		return false
-	case zCM > 0 && request.Purpose == Commit && !reader.lastBeforeToken() && !writer.ByAge:
-		return false
-	case zPR > 0 && len(l.readers) >= zPR && !reader.lastBeforeToken():
-		return false
-	case request.Purpose == Start && l.overlap >= zLO:
+	case request.Purpose == Start && l.overlap >= longOverlap:
 		return false
 	case reader.lastBeforeToken():
 		return request.Purpose == Start || !writer.lastBeforeToken() || reader.olderThan(writer)
@@ -81,7 +72,7 @@ func (t *Table) respects(writer *Owner, request Request, reader *Owner, l *lock)
 // comingWrite finds a holder by age that is going to change what another is about to read, if that one is to wait for it.
 func (t *Table) comingWrite(o *Owner, request Request) obstacle {
 	read, counts := request.Expected, (*Owner).holdsByAge
-	if o.ByAge && o.Aborts >= zCA {
+	if o.ByAge && o.Aborts >= carefulAfter {
 		read, counts = request.Shared, func(other *Owner) bool { return other.holdsByAge() && other.olderThan(o) }
 	}
 	return t.find(read, func(key keys.Key, l *lock) obstacle {
@@ -90,7 +81,7 @@ func (t *Table) comingWrite(o *Owner, request Request) obstacle {
 				return parked
 			}
 		}
-		if l.overlap >= zLO || zCW > 0 && len(l.readers) >= zCW { // nearly every run would wait
+		if l.overlap >= longOverlap { // nearly every run would wait
 			return obstacle{}
 		}
 		return o.last(l.intents, key, aComingWrite, counts)
