@@ -73,3 +73,16 @@ That was found by reading, and is tested but not timed.
 - **A commit waits for the slowest of the voters that are left,** until the operator replaces the lost ones. Fewer wake-ups make that shorter, and cannot end it.
 - **The failover** stopped commits for 0.52 s, which is 0.1% of a trial of 200 s. Voters wait 0.35 s on purpose before they stand, and 40 ms more for each lost one whose turn is earlier.
 - **The typical commit** took 13 ms before the loss. Three round trips are 6 of them, and sharing a batch up to 2. We did not split the rest.
+
+## At ten times the size
+
+What [broke there](forty-thousand-a-second.md) has been mended since: [the parsed log](repair-and-the-feed.md), [hot files](hot-things.md), [the collector](a-cheaper-mark.md), and [the table's doubling and snapshots](ten-times-the-commits.md#snapshots-and-the-index).
+We suspected that planning 252 shards on 42 stores would hold the deciding thread after a loss. It takes 1 to 5 ms.
+
+    fleet -rate 14000 -cores 3 -duration 110s -kill-at 50s -repair-at 75s -behind 15s
+
+That is the most that five cores hold. With the logs on a tmpfs, one trial landed 13,855 a second at a commit p99 of 41 ms, and 28 repairs took 2.5 s at most.
+The leader took 1.2 cores, with its thread 22% busy, and the one follower 1.0.
+
+**The sequencers' sending is the limit that no trial has tried.** At full size the leader of five sent 18 MB a second, so at ten times that it would send about 180. By the follower's allocations,
+feeding 42 stores takes about 3 KB a run, or 120 MB a second. With three sequencers, one follower sends all of that once a zone is lost, and every commit waits for it.

@@ -181,6 +181,7 @@ func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 	if len(accepted) == 0 {
 		return
 	}
+	s.server.fetched.noteStaging()
 	reply := &pb.StageReply{Incarnation: r.Incarnation()}
 	err := s.server.ifRoom(canWait, r.Stage)(pieces)
 	s.server.complain("staging", err)

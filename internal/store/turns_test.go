@@ -24,6 +24,11 @@ func TestCopiesWriteShortTurnsOneAtATime(t *testing.T) {
 		writes = append(writes, len(pieces))
 		return nil
 	})
+	if _ = write(pieces); !slices.Equal(writes, []int{each}) {
+		t.Errorf("with no staging, the writes had %v pieces", writes)
+	}
+	writes = nil
+	fetched.noteStaging()
 	for range copies {
 		all.Go(func() { _ = write(pieces) })
 	}
