@@ -81,7 +81,7 @@ We suspected that planning 252 shards on 42 stores would hold the deciding threa
 
     fleet -rate 14000 -cores 3 -duration 110s -kill-at 50s -repair-at 75s -behind 15s
 
-That is the most that five cores hold. With the logs on a tmpfs, one trial landed 13,855 a second at a commit p99 of 41 ms, and 28 repairs took 2.5 s at most.
+That nearly fills five cores. With the logs on a tmpfs, one trial landed 13,855 a second at a commit p99 of 41 ms, and 28 repairs took 2.5 s at most.
 The leader took 1.2 cores, with its thread 22% busy, and the one follower 1.0.
 
 **The sequencers' sending is the limit that no trial has tried.** At full size the leader of five sent 18 MB a second, so at ten times that it would send about 180. By the follower's allocations,
