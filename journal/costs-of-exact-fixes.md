@@ -15,4 +15,4 @@ Times are in milliseconds through the command line, as the median and the range.
 | a checked run whose set-up left 1,000 files in `/cache` | 73 (63 to 74) | 177 (159 to 196) |
 | `bench hot-files --rate 300 --duration 6s --agents mount`, commits a second | 154 (151 to 169) | 231 (175 to 256) |
 
-The two largest are meant. A command that may check out a commit now sees the whole tree, and each check gets a plain copy of `/cache`. The 16 ms of a plain run are not traced.
+The two largest are meant. A command that may check out a commit now sees the whole tree, and each check gets a plain copy of `/cache`. The 16 ms of a plain run were [traced later](inside-an-attempt.md#a-one-line-command).
