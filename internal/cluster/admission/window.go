@@ -37,16 +37,15 @@ func (w *window) observe(latency time.Duration, quiet bool) {
 	}
 }
 
-// resize is called at each tick. It takes whether one of several tenants has a backlog, and whether calls still wait
-// behind those that a larger window let in. Their latency then says nothing of an idle cluster's.
-func (w *window) resize(contested, draining bool) {
+// resize is called at each tick. It takes whether one of several tenants has a backlog.
+func (w *window) resize(contested bool) {
 	target := slowCall
 	if w.quietTicks = max(w.quietTicks-1, 0); w.quietTicks > 0 && contested {
 		target = quickCall
 	}
 	if !w.answered { // as time passes, the last calls say less
 		w.latency -= w.latency / usualTicks
-	} else if w.size < 2*smallestWindow && !draining || w.latency < w.unloaded {
+	} else if w.size < 2*smallestWindow || w.latency < w.unloaded {
 		// Other workers may be what loads the cluster, so calls that outlast a lease are never taken for usual.
 		w.unloaded += gain * (min(w.latency, float64(leaseTicks*TickInterval)) - w.unloaded)
 	}
@@ -55,13 +54,4 @@ func (w *window) resize(contested, draining bool) {
 		w.size = min(max(w.size*(1+gain*max(room, -1)), smallestWindow), w.most)
 	}
 	w.answered = false
-}
-
-// isDraining reports whether more runs wait for the cluster than the window would now let in.
-func (c *Controller) isDraining() bool {
-	calling := 0
-	for _, l := range c.active {
-		calling += l.calling()
-	}
-	return calling > max(int(2*callingWindows*c.window.size), len(c.active))
 }

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -77,44 +76,5 @@ func TestAWorkerWhoseCallsAreSlowIsBehindUntilTheyRecover(t *testing.T) {
 		if got := behindAfterCallsOf(latency); got != (latency > slowCall) {
 			t.Fatalf("after calls of %v, behind is %v", latency, got)
 		}
-	}
-}
-
-// A cold worker has a backlog of runs that read ten files in turn and then think for ten seconds. The stores serve 20 runs a second.
-func TestSlowReadsHoldBackABacklogBeforeAnyRunHasEnded(t *testing.T) {
-	const reads, readsPerTick, startsPerTick, ticks = 10, 10, 2, 200
-	type call struct {
-		ticket     *Ticket
-		sent, left int
-	}
-	c := New(Options{Cores: 1, Sandboxes: 250})
-	var starting []*Ticket
-	var calls []call
-	for i := range 400 {
-		c.Offer(&Offer{Tenant: fmt.Sprint(i % 40), Sandbox: true, Start: func(ticket *Ticket) { starting = append(starting, ticket) }})
-	}
-	thinking := 0
-	for tick := range ticks {
-		c.ShareCPU(func(string) time.Duration { return time.Duration(tick) * time.Microsecond })
-		c.Tick()
-		for range min(startsPerTick, len(starting)) {
-			ticket := starting[0]
-			starting, calls = starting[1:], append(calls, call{ticket, tick, reads})
-			ticket.Computing(0)
-		}
-		for range min(readsPerTick, len(calls)) {
-			first := calls[0]
-			calls = calls[1:]
-			if first.ticket.Answered(time.Duration(tick-first.sent) * TickInterval); first.left > 1 {
-				calls = append(calls, call{first.ticket, tick, first.left - 1})
-			} else {
-				first.ticket.Idle()
-				thinking++
-			}
-		}
-	}
-	// If the window hears of reads only as runs end, 185 are still reading, and 100 have got through.
-	if len(calls) > 100 || thinking < 160 {
-		t.Errorf("%d runs are reading at once, and %d have got through", len(calls), thinking)
 	}
 }
