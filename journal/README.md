@@ -235,3 +235,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [a-retry-knows-its-way](a-retry-knows-its-way.md) | What do long and wide runs wait for at the brief's size, and what is the least that they could? |
 | [checkouts-with-known-sources](checkouts-with-known-sources.md) | When can a checkout or a merge do without an index of every file, and lose nothing? |
 | [inside-an-attempt](inside-an-attempt.md) | Where does a mounted run wait, and which round trips can go? |
+| [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md) | Why did a cluster that was up land so little, and then swing? |
