@@ -47,7 +47,7 @@ Now a worker asks a few stores in parallel as it starts a command. They wait unt
 | **all lookups and listings that the stores answered, for a run** | 11.5, 11.8, 10.8 | 14.0, 13.6, 12.8 |
 | the worker's core, ms a run | 22.9, 21.7, 21.6 | 21.4, 22.8, 21.1 |
 
-**It costs the stores two small calls a run, and at full size they are the fullest machines.** We estimate 8% of their CPU, and did not measure it there.
+**It costs the stores two small calls a run, and at full size they are the fullest machines.** There they computed for 59% of the time with these changes and others, against 53% before.
 So a call is made only if it should answer half a read, by the cache's recent use. None is made while three lookups wait, as they should in a backlog. That limit has a test, and no trial under a backlog.
 
 The other client's commits fail the benchmark's checks of order and state, as they must. Two of the pairs also had short windows on both sides, while the machine stalled. A trial without that client had no violation.
@@ -64,7 +64,9 @@ The other client's commits fail the benchmark's checks of order and state, as th
 With 50,000 files, twenty had 42 and 35. The worker's part is 5 to 8 ms.
 
 That table gave a tenth of ten runs. On a new cluster, two of those make a worker's first sandbox, which took 54 to 270 ms in a trace, and once 1,950.
-The first two runs together took 349, 266 and 353 ms in 0.6, and 457, 725 and 680 at 09f51df0, on a crowded machine. That is the likely cause. We did not find which step of a first sandbox grew, and won nothing back.
+The first two runs together took 349, 266 and 353 ms in 0.6, and 457, 725 and 680 at 09f51df0, on a crowded machine. That is the likely cause.
+Under `strace`, both versions spend that time copying the program into memory, once for each worker. The program has grown from 79 to 95 MB, with the libraries for S3 and eBPF.
+That cannot explain a doubling by itself, and we won nothing back.
 
 ## Wrong guesses
 
@@ -76,4 +78,6 @@ The first two runs together took 349, 266 and 353 ms in 0.6, and 457, 725 and 68
 
 A run still waits for 8.3 calls in a row: 7.3 files, 0.7 listings and 0.3 keys. Each takes about 4 ms, of which the link is 2, so they are 34 of the 52 ms inside.
 Those files are mostly not cached. At full size each changes every 250 s, so we estimate that no worker's cache could answer over 38% of the first eight reads.
-The rest is about 15 ms of starting, requests and exit on one core. Outside the attempt, the leader's two calls take 23. None of these changes was tried at full size.
+The rest is about 15 ms of starting, requests and exit on one core. Outside the attempt, the leader's two calls take 23.
+
+One trial at full size, at b651642b, had these changes and others to the commit path. A first attempt's typical added wait was 68 ms, against 92. Its hosts also took less CPU away, so that is no one change's gain.
