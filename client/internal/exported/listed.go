@@ -24,7 +24,7 @@ func writeListed(out *bufio.Writer, targets []*target) error {
 	heads := make([]listedTarget, len(targets))
 	for i, t := range targets {
 		heads[i] = listedTarget{*t, len(t.Files), t.Whole}
-		heads[i].Files, heads[i].Whole = nil, false
+		heads[i].Files, heads[i].Whole = map[string]File{}, false
 	}
 	err := json.NewEncoder(out).Encode(heads)
 	for _, t := range targets {
@@ -54,7 +54,7 @@ func readListed(name string, first *header) ([]*target, error) {
 }
 
 func (t *listedTarget) takeFiles(text string) (rest string, err error) {
-	if t.Whole = t.Whole || t.ListedWhole; t.Files == nil {
+	if t.Whole = t.Whole || t.ListedWhole; len(t.Files) == 0 {
 		t.Files = make(map[string]File, max(0, min(t.Listed, len(text))))
 	}
 	for range t.Listed {

@@ -32,7 +32,7 @@ type target struct {
 	Dir     string `json:"dir"` // quoted
 	// Whole says that the folder had no file at a path that is not listed.
 	Whole bool            `json:"whole"`
-	Files map[string]File `json:"files,omitempty"` // by quoted path in the folder
+	Files map[string]File `json:"files"` // by quoted path in the folder
 }
 
 // find returns the target of a directory, or else a copy of what was known before a restore, or else one that knows nothing.
