@@ -71,8 +71,8 @@ func TestRandomCheckoutsAndMergesActAsInAClone(t *testing.T) {
 func TestGitReadsNoIndexOfEveryFileForCommitsThatItNames(t *testing.T) {
 	c := upSmall(t)
 	const untouched = 100
-	c.sh(fmt.Sprintf("mkdir a b far; echo 1 | tee a/f b/f; cd far; seq %d | xargs touch", untouched))
-	c.sh("echo 0 > a/new")
+	c.sh(fmt.Sprintf("mkdir a b far; echo 1 | tee a/f b/f b/g; cd far; seq %d | xargs touch", untouched))
+	c.sh("echo 0 >> b/g")
 	output := c.sh(`export GIT_TRACE2_PERF=/tmp/trace
 		{ git checkout -b side; echo 2 >> a/f; git commit -am Side; git checkout main; git merge side; git reset --hard HEAD~1
 		echo 2 >> b/f; git commit -am Main; git merge --no-commit side; git merge --abort; git cherry-pick side; git revert --no-edit HEAD
@@ -102,6 +102,8 @@ func TestGitHasEveryFileWhereItsSourcesDoNotBoundIt(t *testing.T) {
 		sides("mv z moved", "mkdir z/new; echo 1 > z/new/f") + "git rebase side",
 		sides("echo 1 > d/new", "echo 1 > d/other") + "echo precious > d/new; git rebase side",
 		sides("mkdir d/new; echo 1 > d/new/f", "echo 1 > d/new") + "echo precious > d/new~HEAD; git merge side",
+		"echo 'top merge=own' > .git/info/attributes; git config merge.own.driver 'echo precious > d/new'; " +
+			sides("echo 1 | tee -a top d/new", "echo 2 >> top") + "git merge side",
 		"git branch both origin/main~1; git tag both; git checkout both",
 	} {
 		script := "if { " + step + "; } >/dev/null 2>&1; then echo done; fi; git status -s; /usr/bin/find . -name .git -prune -o -type f -exec cksum {} + | sort"
@@ -119,4 +121,10 @@ func TestGitFailsIfItTakesFilesFromAnotherCommitThanItNamed(t *testing.T) {
 		blob=$(echo 2 | git hash-object -w --stdin); far=$(printf '100644 blob %s\tf\n' $blob | git mktree)
 		git update-ref refs/replace/$(git rev-parse side^{tree}) $(printf '040000 tree %s\t%s\n' $far far $far near | git mktree)
 		if git checkout -q side 2>&1; then echo done; fi`, "--dry-run"), `"far/f" was not written`)
+}
+
+func TestAFetchNeedsNoIndexOfEveryFile(t *testing.T) {
+	c := upSmall(t)
+	c.sh("mkdir far; touch top far/f")
+	contains(t, c.sh("GIT_TRACE2_PERF=/tmp/trace git fetch; grep ' start .* remote-branchyard ' /tmp/trace", "--dry-run"), "index.sparse=true")
 }

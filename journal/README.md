@@ -236,3 +236,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [checkouts-with-known-sources](checkouts-with-known-sources.md) | When can a checkout or a merge do without an index of every file, and lose nothing? |
 | [inside-an-attempt](inside-an-attempt.md) | Where does a mounted run wait, and which round trips can go? |
 | [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md) | Why did a cluster that was up land so little, and then swing? |
+| [cheaper-records-and-copies](cheaper-records-and-copies.md) | What could be won back of a folder's import, and of a check's copy of `/cache`? |

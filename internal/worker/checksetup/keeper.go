@@ -249,7 +249,7 @@ func (k *Keeper) FitIn(free int64) {
 	slices.SortFunc(all, func(x, y *Result) int { return y.usedAt.Compare(x.usedAt) })
 	k.mu.Unlock()
 	for _, r := range all {
-		if free -= r.bytes; free >= 0 {
+		if free -= r.bytes + r.spareBytes(); free >= 0 {
 			continue
 		}
 		if k.drop(r); r.onlyGo {

@@ -37,6 +37,15 @@ func (r *Result) makeSpare(room int64) {
 	}()
 }
 
+func (r *Result) spareBytes() int64 {
+	r.keeper.mu.Lock()
+	defer r.keeper.mu.Unlock()
+	if r.spare == nil {
+		return 0
+	}
+	return r.bytes
+}
+
 // takeSpare waits for one that is being made. It returns "" if there is none.
 func (r *Result) takeSpare(ctx context.Context) string {
 	r.keeper.mu.Lock()

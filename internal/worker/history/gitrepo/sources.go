@@ -12,7 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
-// In a sparse checkout git writes nothing outside the cone, and overwrites untracked files with only a warning. So a command
+// In a sparse checkout git writes nothing outside the cone, and only warns that a new entry overwrites a file. So a command
 // that may fill the index from a commit keeps one only where that is shown to make no difference.
 
 // Positions among the trees that are compared. A merge has them all.
@@ -52,7 +52,8 @@ func (c *call) staysAtHead(s *state) bool {
 	return c.OnlyHead && w.agreeOutside(s.cone, "", roots, func(string, []gitformat.Node) bool { return true })
 }
 
-// staysInCone reports whether the command's sources are known, and it can write only tracked files and new ones in the cone.
+// staysInCone reports whether the command's sources are known, and it can only change or remove files of the index that
+// are in the cone. It must add none: any program may make a file at that path while git runs.
 func (c *call) staysInCone(s *state, changes staged) bool {
 	if len(c.Sources) == 0 {
 		return false
@@ -66,58 +67,32 @@ func (c *call) staysInCone(s *state, changes staged) bool {
 		}
 		roots = append(roots, commit.Tree)
 	}
-	merges, untracked := len(roots) > atBase, map[string]bool{}
-	for _, path := range slices.Concat(c.reply.Untracked, c.reply.Ignored) {
-		path = strings.TrimSuffix(path, "/")
-		if _, name := splitPath(path); merges && strings.Contains(strings.TrimRight(name, "~"), "~") {
-			return false // a merge may put a conflict's side at such a name
-		}
-		untracked[path] = true
-	}
+	replays, merges := len(c.Replayed) > 0, len(roots) > atBase
 	if merges && !c.isAsHead(s, changes) { // the index is one side of the merge
 		return false
 	}
-	w, way := walk{Repository: c.Repository}, replay{from: len(roots) - len(c.Replayed), lasting: cone{}}
+	w := walk{Repository: c.Repository}
 	return w.agreeOutside(s.cone, "", roots, func(path string, nodes []gitformat.Node) bool {
-		if len(c.Replayed) > 0 {
-			way.note(path, nodes)
-		} else if merges && mayBeRenamed(nodes) {
-			return false
+		indexed := kindOf(nodes[atTip])
+		if entries, isStaged := changes[path]; isStaged && len(entries) == 0 {
+			indexed = 0
+		} else if isStaged {
+			indexed = kindOf(entries[0].Node)
 		}
-		if s.cone[path] && (len(changes[path]) > 0 || slices.ContainsFunc(nodes, isFile)) { // a directory may replace a file, or the reverse
-			return false
+		taken := nodes[atHead:]
+		if merges && !replays && nodes[atTheirs] == nodes[atBase] {
+			taken = taken[:1]
 		}
-		return !untracked[path] || !slices.ContainsFunc(nodes[atHead:], func(node gitformat.Node) bool { return node.Mode != 0 })
-	}) && !slices.ContainsFunc(way.shared, func(dir string) bool { return !way.lasting[dir] })
+		// A rebase may remove a file and add it again. Of two kinds, a merge puts one at a new name.
+		return !slices.ContainsFunc(taken, func(node gitformat.Node) bool { return kindOf(node) != indexed && (replays || kindOf(node) != 0) })
+	})
 }
 
-func isFile(node gitformat.Node) bool { return node.Mode != 0 && !node.IsTree() }
-
-// A replay stands in for mayBeRenamed in a rebase, whose later merges have a side that is no commit yet.
-type replay struct {
-	// from is the position of the first replayed commit.
-	from int
-	// shared are the directories that both sides change, and lasting those with a file that every commit has.
-	shared  []string
-	lasting cone
-}
-
-func (r *replay) note(path string, nodes []gitformat.Node) {
-	isNoFile := func(node gitformat.Node) bool { return !isFile(node) }
-	switch all := nodes[atHead:]; {
-	case !slices.ContainsFunc(all, isNoFile) || allEqual(all) && all[0].IsTree():
-		r.lasting.add(keys.Parent(path))
-	case slices.ContainsFunc(all, gitformat.Node.IsTree) &&
-		!allEqual(nodes[atTheirs:r.from]) && !allEqual(slices.Concat(nodes[r.from:], nodes[atBase:atBase+1])):
-		r.shared = append(r.shared, path)
-	}
-}
-
-// mayBeRenamed reports whether one side of a merge has removed a directory that the other has changed. Git may then move the
-// new files in it to paths that no side has.
-func mayBeRenamed(nodes []gitformat.Node) bool {
-	base, ours, theirs := nodes[atBase], nodes[atHead], nodes[atTheirs]
-	return base.IsTree() && ours.IsTree() != theirs.IsTree() && ours != base && theirs != base
+// kindOf tells a file, a link and a submodule apart. It is 0 for a directory, and for nothing.
+func kindOf(node gitformat.Node) uint32 {
+	const permissions = 0o777
+	file, _ := node.Split()
+	return file.Mode &^ permissions
 }
 
 func (c *call) isAsHead(s *state, changes staged) bool {

@@ -71,11 +71,9 @@ func (c *command) addSources(request *gitcall.Request) {
 	case is(pops) && c.mergesPlainly():
 		request.Sources = c.withParents(cmp.Or(name, "refs/stash@{0}"), 2) // a third has untracked files
 	case is(rebases) && c.mergesPlainly(rebaseHooks...):
-		request.Sources, request.Replayed = c.sidesOfRebase(name)
+		request.Sources, request.Replayed = c.sidesOfRebase(name, "")
 	case is(rebasesFrom) && c.mergesPlainly(rebaseHooks...):
-		if sources, replayed := c.sidesOfRebase(name); replayed != nil && slices.Contains(sources[:2], c.args[len(c.args)-1]) {
-			request.Sources, request.Replayed = sources, replayed
-		}
+		request.Sources, request.Replayed = c.sidesOfRebase(name, c.args[len(c.args)-1])
 	case is(pulls) && c.mergesPlainly() && c.findsNone("config", "--get-regexp", `^remote\..*\.fetch$`, "!:refs/remotes/"):
 		request.Sources = c.commit("HEAD") // which its fetch cannot move. Its merge or rebase is a command of its own
 	}
@@ -112,8 +110,9 @@ func (c *command) withBase(name string) []string {
 	return nil
 }
 
-func (c *command) sidesOfRebase(name string) (sources, replayed []string) {
-	if sources = c.withBase(name); sources == nil {
+// sidesOfRebase takes the new base, and the commit after which the rebase begins if that is given.
+func (c *command) sidesOfRebase(name, after string) (sources, replayed []string) {
+	if sources = c.withBase(name); sources == nil || after != "" && !slices.Contains(sources, after) {
 		return nil, nil
 	}
 	list, theirs := []string{"rev-list", fmt.Sprint("--max-count=", mostReplayed+1)}, sources[0]
@@ -123,6 +122,9 @@ func (c *command) sidesOfRebase(name string) (sources, replayed []string) {
 	upstream := c.answer(0, mostReplayed, append(list, "HEAD.."+theirs)...)
 	if replayed == nil || upstream == nil || c.answer(0, 0, append(list, "--merges", theirs+"..HEAD")...) == nil {
 		return nil, nil
+	}
+	if len(upstream) == 0 { // git finds it up to date
+		return c.commit("HEAD"), nil
 	}
 	return append(sources, upstream...), replayed
 }

@@ -71,6 +71,7 @@ func (c *command) possiblePaths() []string {
 // commit but HEAD. It is no guess: one that is missing costs only time.
 var staysAtHead = lazy.Regexp(strings.ReplaceAll(`^(?:(?:checkout(?: -q)? -q?b|switch(?: -q)? -q?c) [^\x00]+`+
 	`|reset(?: (?:-q|--quiet|--hard|--mixed|--soft|--no-recurse-submodules|HEAD))*|reset(?: -q)? --soft(?: -q)? [^-\x00][^\x00]*`+
+	`|remote-branchyard [^\x00]+ [^\x00]+`+ // the helper of origin, which fetch and pull run
 	`|stash(?: push)?(?: (?:-q|-u|-qu|--quiet|--include-untracked|-m [^\x00]+))*|stash (?:list|show|drop|clear|create)(?: (?s:.*))?)$`, " ", `\x00`))
 
 // request describes the command to the worker, apart from its revisions.
