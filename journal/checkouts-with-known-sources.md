@@ -32,7 +32,7 @@ Two things can still part git from those answers: another program that moves the
 
 ## Gains
 
-In ms, inside a run, on three cores of a machine with a load near 80. The three programs took turns, three times each, and each cell is the median and the worst. No commit adds a file.
+In ms, inside a run, on three cores of a machine with a load near 80. The three programs took turns, three times each, and each cell is the median and the worst. No commit adds a file. They were timed before new files were ruled out, and these commands still keep their sparse checkout.
 
 | | 0.6, 50,000 files | before | now | now, 2,000,000 files |
 | --- | --- | --- | --- | --- |
