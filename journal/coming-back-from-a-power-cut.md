@@ -44,10 +44,24 @@ That build had the hand-back, and for the third seed the queue's fix too, which 
 
 That pair has all the changes together. In simulated time, with reads of 0.3 s, reading 80 campaigns beside 40 announcements took 37.5 s, and now takes under 2.1.
 
+## At full size again
+
+b651642b had these fixes, and others to the read path and the log. Its nodes started at second 67.5. Each column is one trial.
+
+| | 09f51df0 | b651642b |
+| --- | --- | --- |
+| landed a second while the backlog cleared, over 2 s, in seconds 90 to 138 | 1,089 to 13,355 | 4,960 to 9,171 |
+| the fewest accepted a second, in seconds 96 to 138 | 13 | 3,309 |
+| from the start to 90% of the rate | 17.5 s | about 20 s |
+| the longest median time in an attempt, less its own | 12.9 s | 16.7 s |
+| runs that lost their restart | 0 | 0 of 20,284 |
+
+The swings are gone, and stores were 19% idle meanwhile. But the backlog was gone no sooner, at about second 140 in both.
+
 ## Built and dropped: telling the window of slow reads at once
 
 A worker's window hears how slow a run's reads were when the run ends, which is seconds later. On real processes it stayed wide open for 6 s, until every slot was full.
-The commit "Tell the window of a slow read at once" reports them as they come, and the next takes that back.
+Commit 824dba7d reports them as they come, and 75e05fa5 takes that back.
 It also keeps the window from learning an idle cluster's latency while its own excess drains, without which it opened again at once.
 
 A throwaway model had the real admission on 16 workers, and stores that were one queue. It matched the trial: 11 s in an attempt, and 90% of the rate after 15 s.
@@ -70,8 +84,9 @@ Real processes landed fewer in every pair, so it was dropped. We did not trace w
 
 ## What still stands in the way
 
-**Nothing here has been tried at full size, and nothing that was kept shortens the first phase.** That trial reached 90% of its rate after 17.5 s, where the target is 15 and the limit about 9.
-Its cold stores got through 86,000 attempts' reads in about 19 s, at 80% of their machines. Either a cold run must cost the stores less, or workers must start fewer at once without losing throughput.
+**The target is missed: nothing that was kept shortens the first phase.** It takes about 20 s, where the target is 15 and the limit about 9.
+In the first of those trials, cold stores got through 86,000 attempts' reads in about 19 s, at 80% of their machines. Either a cold run must cost the stores less, or workers must start fewer at once without losing throughput.
+824dba7d has not been tried at full size, where attempts wait several times as long as they did on one machine. It is the first thing to try there.
 A worker's window is at least 12, and each tenant may always have one run at the stores. So 252 workers keep over 10,000 runs there, however slow those are.
 
 In the pair with a far store, both builds started only a few runs a second on each worker for the first 6 s, on idle cores. That was not explained.
