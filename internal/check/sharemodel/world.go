@@ -174,6 +174,11 @@ func (w *world) place(r *run, throttle *admission.Throttle) {
 		}
 		return &g.targets[i]
 	})
+	if i < 0 {
+		throttle.Leave()
+		w.after(100*time.Millisecond, func() { w.place(r, throttle) })
+		return
+	}
 	g.targets[i].Add(r.tenant)
 	m := w.machines[i]
 	r.answer = func(refusal *pb.Refusal) {
@@ -224,11 +229,18 @@ func (w *world) strike(f fault) {
 		w.depose(f.length)
 	case workerKilled:
 		i := w.dice(w.now).IntN(len(w.machines))
-		w.machines[i].kill()
-		w.after(f.length, func() { w.machines[i] = newWorker(w, i) })
-		if len(w.machines) <= 5 {
+		if w.loseWorkers(i, i+1, f.length); len(w.machines) <= 5 {
 			judged.Kind = fairness.WorkersLost
 		}
+	case zoneKilled:
+		w.struck = append(w.struck, fairness.Fault{Kind: fairness.LeaderLost, From: w.now, To: w.now})
+		judged.Kind = fairness.WorkersLost
+		w.depose(election)
+		w.loseWorkers(0, len(w.machines)/3, f.length)
+	case powerCut:
+		judged.Kind = fairness.NoMajority
+		w.depose(f.length)
+		w.loseWorkers(0, len(w.machines), f.length)
 	case gatewayPaused:
 		w.gateways[w.dice(w.now).IntN(gateways)].paused = w.now + clientPatience
 	case slowStores:
