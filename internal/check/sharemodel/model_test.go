@@ -93,6 +93,23 @@ func TestSharesHoldInACrowdThatIsAllOverItsShares(t *testing.T) {
 	}
 }
 
+func TestSharesHoldInTheBriefsFlood(t *testing.T) {
+	for seed, name := range []string{"no fault", "the leader is killed"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if r := play(brief(uint64(seed)), false); r.SaturatedWindows == 0 || r.worst() < fairness.Promised || r.goodput() < 0.85 {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestKnownAFloodIsShortOfCommitsJustAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := play(blackout(1), false)
+	known.Issue(t, r.worst() >= fairness.Promised, r)
+}
+
 func TestAnOverloadEndsWhenItsCauseDoes(t *testing.T) {
 	for seed := range uint64(2) { // twice and five times the capacity
 		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {

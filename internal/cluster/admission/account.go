@@ -36,8 +36,9 @@ type account struct {
 	computed atomic.Int64
 	// unbilled is work on its behalf that the tag lacks.
 	unbilled atomic.Int64
-	movedAt  int     // the tick at which it last started an attempt, or had CPU
-	weight   float64 // the kernel's
+	// The ticks at which it last started an attempt, and at which it last did that or had CPU.
+	startedAt, movedAt int
+	weight             float64 // the kernel's
 }
 
 // books is what the accounts of one worker have in common.

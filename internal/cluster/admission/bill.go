@@ -22,7 +22,7 @@ func (t *Ticket) openBill() {
 	c, q, a := t.controller, t.queue, &t.line.account
 	c.books.latest = max(c.books.latest, a.tag)
 	t.expect(max(q.usualLate+min(max(q.usualCPU-q.usualLate, 0), TickInterval), usualStart))
-	t.bill.slept, a.step, a.movedAt = false, t.bill.guess, c.ticks
+	t.bill.slept, a.step, a.startedAt, a.movedAt = false, t.bill.guess, c.ticks, c.ticks
 }
 
 // used returns what the run has been billed, as far as its ended commands tell.

@@ -10,6 +10,8 @@ package admission
 
 // An extra turn comes when the youngest run has lasted some time. For a new arrival, that is extraTicks, and as long again
 // for each extra run that is going. For a batch, it is batchTicks for each thread too many.
+// Where a tenant's share is less than a core, that time is counted at its share. Or else every tenant of a crowd would
+// have a turn each second, whatever its weight, just because the worker is full.
 const extraTicks, batchTicks = 20, 40
 
 // extras is a queue's account of its extra turns.
@@ -31,6 +33,9 @@ func (c *Controller) startExtra(q *queue) {
 	wait := (1 + q.extras.going) * extraTicks
 	if !q.extras.untried {
 		wait = max(c.excess(q), 1) * batchTicks
+	}
+	if q.computing > 0 {
+		wait = max(wait, int(float64(wait)*c.currentTurns().computingWeight/q.line.weight/float64(c.cores)))
 	}
 	if c.ticks-youngest.placedAt < wait {
 		return
