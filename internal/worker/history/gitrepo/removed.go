@@ -23,7 +23,7 @@ type Past struct {
 type lastHead struct {
 	// mu is held while the mount waits.
 	mu sync.Mutex
-	// isCurrent says that no program has added anything to .git since. Git does that for every move of HEAD.
+	// isCurrent says that no program has added anything but objects to .git since. Git does that for every move of HEAD.
 	isCurrent bool
 	past      *Past
 }

@@ -206,7 +206,7 @@ func (r *Repository) noteRestore(by branch.FS, path string, replaces bool) error
 
 func (r *Repository) reviewRestored() error {
 	for path, f := range r.restored.files {
-		if f.from == fromAgent && f.undone == fromAgent {
+		if r.settleOrigin(path, f); f.from == fromAgent && f.undone == fromAgent {
 			continue
 		}
 		if err := r.reviewRestore(path, f); err != nil {
@@ -216,12 +216,21 @@ func (r *Repository) reviewRestored() error {
 	return nil
 }
 
-// reviewRestore judges the state in which the last writer has left a file.
-func (r *Repository) reviewRestore(path string, f *restoredFile) (err error) {
+// settleOrigin takes a state for the agent's own, if its writer had no older file of that size.
+func (r *Repository) settleOrigin(path string, f *restoredFile) {
 	if _, content, _ := r.Branch.OwnFile(path); f.sizes != nil && (content == nil || !slices.Contains(f.sizes, content.Size())) {
-		f.from = fromAgent
+		f.writer, f.from = noWriter, fromAgent
 	}
 	f.sizes = nil
+}
+
+// reviewRestore judges the state in which the last writer has left a file.
+func (r *Repository) reviewRestore(path string, f *restoredFile) (err error) {
+	r.settleOrigin(path, f)
+	if _, _, isOwn := r.Branch.OwnFile(path); !isOwn { // so the stores need not be asked
+		f.writer, f.from, f.undone = noWriter, fromAgent, fromAgent
+		return nil
+	}
 	if until := r.Branch.Origin(); f.until != until {
 		if f.changes, err = r.rivalChangesTo(path, r.restored.sinceFor(path), until); err != nil {
 			return err

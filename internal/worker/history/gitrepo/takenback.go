@@ -31,6 +31,8 @@ type takenFile struct {
 	isOwn bool
 	// writer is the last program to change it.
 	writer string
+	// turns counts the programs that have added to it since it was replaced.
+	turns int
 	// own has the states in which other programs have left it. Git may bring those back, as from a stash.
 	own []gitformat.Node
 	// ownText has the lines and seams of those that git has written over.
@@ -40,6 +42,9 @@ type takenFile struct {
 	byCopier, wasRenamed, isBegun bool
 	sizes                         []int64
 }
+
+// judgedTurns is enough for a shell, a copy and an edit. A log that many programs share is not hashed again for each.
+const judgedTurns = 4
 
 // noteCheckChange is NoteChange in a check.
 func (r *Repository) noteCheckChange(by branch.FS, path string, replaces bool) error {
@@ -66,7 +71,10 @@ func (r *Repository) noteCheckChange(by branch.FS, path string, replaces bool) e
 		r.taken.files[path] = f
 	}
 	var err error
-	if byGit && f.command == nil || !byGit && f.writer != writer {
+	if f.turns++; replaces || byGit {
+		f.turns = 0
+	}
+	if byGit && f.command == nil || !byGit && f.writer != writer && (f.turns <= judgedTurns || f.command != nil || f.isTaken) {
 		err = r.judgeTaken(path)
 	}
 	if f.writer, f.isOwn = writer, false; !byGit {
