@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
@@ -40,6 +41,15 @@ func TestCodingAgentsThatRerunKeepUp(t *testing.T) {
 	if !r.allLanded() || r.all.paidPasses() > 1.35 || r.all.wait(0.99) > 2000*0.05 || r.token > 0 {
 		t.Error("they paid or waited too much")
 	}
+}
+
+func TestKnownAgentsThatTestFirstAndRerunPileUp(t *testing.T) {
+	t.Parallel()
+	s := codingAgents("first-test")
+	s.Duration, s.drain = 8*time.Minute, time.Second
+	r := playChecked(t, s, generate(t, s))
+	late := r.backlog(&r.all)
+	known.Issue(t, late[3] <= 2*late[1], late)
 }
 
 // counters is a trace of runs that work in ten turns, and add to one file with no merge rule after one of those.
