@@ -41,7 +41,7 @@ Goodput and the p99 of added wait stayed within 0.2 points and 0.2 s, but for `c
 
 On five real cores, a power cut under 800 inline runs a second had 199 short windows of 260 before and 148 of 261 after, with 495 and 503 commits a second. That is one pair.
 The flood with a lost zone had 7 and 22 before, and 329 and 72 after, while other work took the machine's load average to between 235 and 283. In the trial with 329, commits took over a second and half the runs queued before the flood had begun.
-So those trials show nothing either way, and need an idle machine.
+A last pair, at a load of about 100, had 0 of 310 before and 1 of 353 after, with 159 and 156 commits a second. So no gain is shown there, a loss is not ruled out, and it needs an idle machine.
 
 ## Tried, and not kept
 
@@ -65,6 +65,7 @@ These are `brief` with a lost zone on the tuning seeds, which had 228, unless a 
   With `-times 4`, no quiet tenant was short in five seeds with a lost zone, even before these changes.
 - **Another tenant's wide commit makes a small flood short.** The ideal server divides the 122 units in the tick in which they land, and gives most to the flood. In one real trial a wide commit landed at 37.7 s, and the flood had 193 of 306 in the window from 27.8 s.
   Holding the commit would make its own tenant short. This needs a share of under about 500 commits, and the flood's at full size is many thousands.
+- **The flood lacks commits six to eight seconds after a zone is lost,** with 74% and 79% in two real trials that had no wide commit. It had all its CPU. That was not traced.
 - **The checker spreads a restarted run's CPU from its first start,** since a receipt does not say when it started again. A flood that works off its restarts then seems to lack CPU for ten seconds.
   Twelve seeds of `brief` had 606 short windows with that dating, and 109 with the true times, which the model uses. With `-times 4` and a lost zone, all 295 in five seeds were the flood's CPU. On real processes the dating made little difference.
 - **A flood just after a power cut** has 17% of its commits, at any size. For some seconds only its backlog is due, so it is owed most of the window's mean pace, unless it gets 95% of its CPU.
