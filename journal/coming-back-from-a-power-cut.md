@@ -77,6 +77,25 @@ A throwaway model had the real admission on 16 workers, and stores that were one
 The first real pair and the last row had a draft that reported every slow read, and not only a run's slowest so far.
 Real processes landed fewer in every pair, so it was dropped. We did not trace why. A real store may serve a longer queue more cheaply, and a congested worker starts sleepers only as fast as they end, which at first is not at all.
 
+## Kept: attempts open in turn
+
+The second trial made the remedy plain to the lead engineer: a worker should begin an attempt only as those before it get through.
+An attempt *opens* from taking its place until it has neither computed nor called for a tick, or for 3 s at most. While any call takes over 20 ms, 24 open at a time on each core.
+A tenant with no backlog may always open one. Unlike the dropped design, this leaves the window alone, so commits and stored runs are not held back with the starts.
+
+The model in `opening_test.go` has one core, the real admission, a backlog of 450 and 16 new runs a second. Each figure is the mean of ten seeds.
+
+| openings for each core | no bound | **24** | 16 | 12 |
+| --- | ---: | ---: | ---: | ---: |
+| stores that serve 21 runs a second: landed a second in seconds 6 and 7 | 6 | **17** | 17 | 16 |
+| landed in 40 s | 645 | **732** | 738 | 739 |
+| the most that read at once | 311 | **26** | 19 | 15 |
+| idle stores 30 ms away: landed a second in seconds 10 and 11 | 46 | **46** | 33 | 22 |
+| idle stores 150 ms away, and no backlog: landed in 40 s | 531 | **467** | 321 | 250 |
+
+The last row is the cost: a core starts at most 24 attempts in the time that one takes to open, and at least 8 a second.
+In 12 mixes each of the model of shares, short windows went from 17.0% to 17.6% in `blackout` and from 2.1% to 3.1% in `brief`, with the same goodput. That was a draft whose bound held with quick calls too.
+
 ## Wrong guesses
 
 - That making sandboxes, or removing the dead ones' cgroups, was the wall. With the brief's load for each core and a quick store, three workers were back at their rate in 6 s, and their profile was flat.
@@ -84,9 +103,7 @@ Real processes landed fewer in every pair, so it was dropped. We did not trace w
 
 ## What still stands in the way
 
-**The target is missed: nothing that was kept shortens the first phase.** It takes about 20 s, where the target is 15 and the limit about 9.
-In the first of those trials, cold stores got through 86,000 attempts' reads in about 19 s, at 80% of their machines. Either a cold run must cost the stores less, or workers must start fewer at once without losing throughput.
-824dba7d has not been tried at full size, where attempts wait several times as long as they did on one machine. It is the first thing to try there.
-A worker's window is at least 12, and each tenant may always have one run at the stores. So 252 workers keep over 10,000 runs there, however slow those are.
+**The target was missed in both trials at full size,** at 17.5 and about 20 s, where it is 15 and the limit about 9. Neither had attempts open in turn.
+In the first, cold stores got through 86,000 attempts' reads in about 19 s, at 80% of their machines. That is little more than the 4,000 runs a second that keep arriving, so the stores decide how soon a backlog clears.
 
 In the pair with a far store, both builds started only a few runs a second on each worker for the first 6 s, on idle cores. That was not explained.
