@@ -7,12 +7,8 @@ import (
 
 // Each program writes, saves as a submission does, and is stopped with no exit. Another then reads what it left.
 func TestASubmissionSavesWhatAnExitWould(t *testing.T) {
-	const start = `import bz2, gzip, io, lzma, os, shelve, sqlite3, sys, tarfile, time, zipfile
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from queue import Queue
-from threading import Event, Thread, Timer, main_thread
-from branchyard import threads, writers
-def late(): time.sleep(0.1); open("f", "w").write("mine")
+	const start = `import bz2, gzip, io, lzma, os, shelve, sqlite3, sys, tarfile, zipfile
+from branchyard import writers
 writers.WORKSPACE = os.path.realpath(sys.argv[1]); os.chdir(sys.argv[1])
 def member(archive):
     info = tarfile.TarInfo("a"); info.size = 4; archive.addfile(info, io.BytesIO(b"mine")); return archive
@@ -41,16 +37,6 @@ def refused():
 		"db = database('delete'); db.execute('delete from t')":                                                             inTable,
 		"db = database('wal'); db.execute('delete from t'); writers.save_all(); db.rollback()":                             inTable,
 		"m = gzip.open(io.BytesIO(), 'wb'); writers.save_all(); m.write(b'x'); db = database('wal')":                       inTable,
-		"Thread(target=late).start()":                                                                                      "open('f').read()",
-		"Timer(0.1, late).start()":                                                                                         "open('f').read()",
-		"Thread(target=lambda: (main_thread().join(), late())).start()":                                                    "open('f').read()",
-		"p = ThreadPoolExecutor(1); p.submit(int); writers.save_all(); p.submit(int); p.submit(late)":                      "open('f').read()",
-		"p = ProcessPoolExecutor(1); p.submit(late); writers.save_all(); assert os.path.exists('f'); p.shutdown()":         "open('f').read()",
-		"ThreadPoolExecutor().submit(writers.save_all).result(); late()":                                                   "open('f').read()",
-		"q = Queue(); Thread(target=lambda: [late() for _ in iter(q.get, None)]).start(); writers.save_all(); q.put(1)":    "open('f').read()",
-		"Thread(target=lambda: list(iter(lambda: Event().wait(0.05), True))).start(); late()":                              "open('f').read()",
-		"Thread(target=time.sleep, args=[999], daemon=True).start(); late()":                                               "open('f').read()",
-		"threads.PATIENCE = 0; Thread(target=time.sleep, args=[999]).start(); assert refused(); late(); os._exit(0)":       "open('f').read()",
 		`db = database('delete'); db.execute('pragma cache_size=1'); db.execute('update t set v = zeroblob(1000000)')
 assert refused(); db.rollback()`: inTable,
 	} {
@@ -60,5 +46,20 @@ assert refused(); db.rollback()`: inTable,
 				t.Errorf("after %s:\n%s", write, said)
 			}
 		}
+	}
+}
+
+// A watchdog cannot be told from a thread that will write, and a program may stop either only after it has submitted.
+func TestASubmissionWaitsForNoThread(t *testing.T) {
+	const program = `import os, queue, sys, threading
+from concurrent.futures import ThreadPoolExecutor
+from branchyard import writers
+writers.WORKSPACE = os.path.realpath(sys.argv[1])
+lock = threading.Lock(); lock.acquire(); ThreadPoolExecutor().submit(lock.acquire)
+threading.Thread(target=queue.SimpleQueue().get).start()
+threading.Timer(30, os._exit, [3]).start()
+writers.save_all(); os._exit(0)`
+	if said, err := exec.Command("python3", "-B", "-c", program, t.TempDir()).CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, said)
 	}
 }

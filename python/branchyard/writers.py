@@ -28,9 +28,6 @@ JOURNALS = {"wal": b"\x37\x7f\x06", "journal": b"\xd9\xd5\x05"}
 
 def save_all() -> None:
     """Raise OSError if something cannot be saved."""
-    if "threading" in sys.modules and sys.modules["threading"].active_count() > 1:
-        from .threads import wait_for_all  # most agents never need it, and it would slow their start
-        wait_for_all()
     if not gc.get_freeze_count():
         return _save_tracked()
     gc.unfreeze()  # the collector lists nothing that is frozen
