@@ -72,7 +72,14 @@ var proofCases = map[string]string{
 		is 1 by counter get n; fails already by apply new; is 'a b eight' by ls
 		review old 'seq 50 90 > nine'; by apply old; r switch run/old; commit 'mv nine ten'; fails already_done by import r`,
 	"a rejected review and a similar file": `review no 'seq 30 > seven; branchyard counter add n 1'; r merge --no-edit run/no; r revert --no-edit HEAD
-		commit 'seq 31 > eight'; by import r; is 0 by counter get n`,
+		commit 'seq 31 > eight'; by import r; is 0 by counter get n
+		review gone 'seq 100 130 > nine; branchyard counter add n 1'; r merge --no-edit run/gone; commit 'rm nine'; commit 'seq 100 131 > ten'
+		review late 'seq 200 230 > c; branchyard counter add n 1'; r merge --no-edit run/late; commit 'seq 200 231 > d'; r revert --no-edit run/late
+		by import r; is 0 by counter get n`,
+	"a review that is moved in two commits": `review one 'seq 30 > c; branchyard counter add n 1'; r merge --no-ff --no-edit run/one
+		commit 'cp c d; echo edited >> d'; commit 'rm c'; by import r; is 1 by counter get n; fails already by apply one
+		review two 'seq 50 90 > e; branchyard counter add n 1'; r merge --no-edit run/two
+		commit 'rm e'; commit 'seq 50 90 > f'; by import r; is 2 by counter get n; is 'a b d f' by ls`,
 	"a review whose revert is reverted": `review fix 'seq 30 > seven; branchyard counter add n 1'; r merge --no-edit run/fix
 		for n in 0 1 1 1; do r revert --no-edit HEAD; by import r; is $n by counter get n; done
 		is 'a b seven' by ls; fails already by apply fix`,

@@ -131,17 +131,46 @@ func (i *importer) followRenames(review string, changes map[string]pathChange, t
 	}
 	maps.DeleteFunc(targets, func(path, _ string) bool { return !isGone(path) })
 	renamed, err := i.renamedSince(review, slices.Collect(maps.Keys(targets)))
+	if err != nil {
+		return nil, err
+	}
+	renamedBy := map[string]map[string]string{}
 	for path, target := range targets {
+		if file := changes[path].after; !renamed[path] && file.id != i.repo.blobID(nil) { // any empty file is like another
+			if renamed[path], err = i.movedInSteps(review, path, theirs[target].id == file.id, renamedBy); err != nil {
+				return nil, err
+			}
+		}
 		if renamed[path] {
 			moved[target] = changes[path]
 			delete(moved, path)
 		}
 	}
-	return moved, err
+	return moved, nil
 }
 
-// renamedSince finds those of some paths that one commit after a review has renamed. A file that one commit deletes is
-// not renamed by another that adds a similar one.
+// movedInSteps reports whether a review's file, which is gone and has a like in the revision, was moved by several commits.
+// It was not if a revert removed it, or if the like came only afterwards and is not the same. renamedBy keeps the
+// renames from the review to each commit.
+func (i *importer) movedInSteps(review, path string, isSame bool, renamedBy map[string]map[string]string) (bool, error) {
+	last, err := i.repo.revList(i.revision, []string{review}, "--topo-order", "--ancestry-path", "--full-history", "--no-merges", "--max-count=1", "--", path)
+	if err != nil || len(last) == 0 {
+		return false, err
+	}
+	removal := last[0]
+	if raw, err := i.objects.read(removal); err != nil || revertedCommit.Match(raw) {
+		return false, err
+	} else if isSame {
+		return true, nil
+	}
+	if renamedBy[removal] == nil {
+		renamedBy[removal] = map[string]string{}
+		err = i.repo.addRenames(renamedBy[removal], review, removal)
+	}
+	return renamedBy[removal][path] != "", err
+}
+
+// renamedSince finds those of some paths that one commit after a review has renamed.
 func (i *importer) renamedSince(review string, paths []string) (map[string]bool, error) {
 	const pathsPerCommand = 200
 	renamed, seen := map[string]bool{}, map[string]bool{}
