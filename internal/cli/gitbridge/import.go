@@ -51,6 +51,8 @@ type importer struct {
 	export string
 	// exportVersion is its version, if that is one of this cluster's.
 	exportVersion uint64
+	// oldPicks has the verdicts that no note has yet.
+	oldPicks map[string]bool
 
 	policy     *policy.Policy
 	attributes *attributes
@@ -282,6 +284,7 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	if n.Sent, err = i.fingerprintsIfChecked(p, message); err != nil {
 		return nil, err
 	}
+	n.OldPicks = i.oldPicks
 	value, err := json.Marshal(n)
 	put(noteKey(space, i.revision, dir), value)
 	return header, err

@@ -34,6 +34,8 @@ type note struct {
 	Picked bool `json:"picked,omitempty"`
 	// Judged says that the import had --base, and has asked whether it was a pick. Those of release 0.6 did not.
 	Judged bool `json:"judged,omitempty"`
+	// OldPicks says which of those were picks, by revision and Repeat, if this import was the first to ask.
+	OldPicks map[string]bool `json:"old_picks,omitempty"`
 	// Export is the newest export that the revision descends from.
 	Export string `json:"export,omitempty"`
 	// Local are the paths that the import wrote with the workspace's own content, where git stores another.

@@ -16,3 +16,18 @@ func TestNotesThatNeedEachOtherAreWhole(t *testing.T) {
 		t.Errorf("the whole revisions are %v", got)
 	}
 }
+
+// The importer has no workspace to list, and its repository is not there.
+func TestAnOldPickIsJudgedOnce(t *testing.T) {
+	i := &importer{repo: repository{ctx: t.Context(), dir: t.TempDir()}}
+	i.notes = notes{
+		"picked": {Bases: []string{"skipped"}, version: 2}, "plain": {Bases: []string{"had"}, version: 3},
+		"later": {OldPicks: map[string]bool{"picked 0": true, "plain 0": false}, version: 4},
+	}
+	if err := i.markOldPicks(); err != nil {
+		t.Fatal(err)
+	}
+	if got := slices.Sorted(maps.Keys(i.whole)); !slices.Equal(got, []string{"later", "plain"}) || len(i.oldPicks) > 0 {
+		t.Errorf("the whole revisions are %v, and the new verdicts %v", got, i.oldPicks)
+	}
+}

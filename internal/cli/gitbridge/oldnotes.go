@@ -3,6 +3,7 @@ package gitbridge
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 // Notes of release 0.6 and earlier
 //
 // Those left no parts, and did not say that an import had been a pick. Both are worked out when the notes are read.
+// A verdict takes a listing of the workspace, so the import that reaches one stores it in its own note.
 
 // addOldParts gives a part to each private note that has none. Only the operator may read others' notes.
 func (i *importer) addOldParts() error {
@@ -69,12 +71,26 @@ func (i *importer) markOldPicks() error {
 		return n.Judged || n.Picked || n.Export != "" || len(n.Bases) != 1 || len(n.Needs) > 0 || n.version == 0
 	})
 	slices.SortFunc(revisions, func(a, b string) int { return cmp.Compare(i.notes[a].version, i.notes[b].version) })
+	verdicts := map[string]bool{}
+	for _, n := range i.notes {
+		maps.Copy(verdicts, n.OldPicks)
+	}
+	i.oldPicks = map[string]bool{}
 	for _, revision := range revisions {
 		n := i.notes[revision]
-		isPick, err := i.wasPick(revision, n)
-		if err != nil && !isFreed(err) {
-			return err
-		} else if isPick && err == nil {
+		name := fmt.Sprint(revision, " ", n.Repeat)
+		isPick, isJudged := verdicts[name]
+		if !isJudged {
+			var err error
+			if isPick, isJudged, err = i.wasPick(revision, n); isFreed(err) {
+				continue
+			} else if err != nil {
+				return err
+			} else if isJudged {
+				i.oldPicks[name] = isPick
+			}
+		}
+		if isPick {
 			n.Picked, n.Needs = true, n.Bases
 			i.notes[revision] = n
 			i.whole = i.notes.whole(i.lastImported)
@@ -83,9 +99,10 @@ func (i *importer) markOldPicks() error {
 	return nil
 }
 
-func (i *importer) wasPick(revision string, n note) (bool, error) {
+// wasPick also reports whether that is final. It is not if the clone lacks commits that might show a pick.
+func (i *importer) wasPick(revision string, n note) (isPick, isFinal bool, err error) {
 	if found, err := i.repo.present(revision, n.Bases[0]); len(found) < 2 || err != nil {
-		return false, err
+		return false, false, err
 	}
 	then, earlier := *i, *i.workspace
 	then.workspace, earlier.head, then.revision = &earlier, n.version-1, revision
@@ -94,7 +111,7 @@ func (i *importer) wasPick(revision string, n note) (bool, error) {
 	then.files, errs[1] = then.list(then.head, then.prefix)
 	then.submodules, errs[2] = readSubmodules(i.ctx, i.Client, then.head, then.prefix)
 	if err := errors.Join(errs[:]...); err != nil {
-		return false, err
+		return false, false, err
 	}
 	for other, old := range then.notes {
 		if now := i.notes[other]; now.version == old.version {
@@ -102,5 +119,6 @@ func (i *importer) wasPick(revision string, n note) (bool, error) {
 		}
 	}
 	then.whole = then.notes.whole(then.lastImported)
-	return then.isPick(n.Bases[0])
+	isPick, err = then.isPick(n.Bases[0])
+	return isPick, isPick || len(i.shallow) == 0, err
 }
