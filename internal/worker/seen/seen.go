@@ -185,6 +185,9 @@ func (r *Record) Redo(checkout *branch.Checkout, saved branch.Saved) error {
 		checkout.RedoAge(write)
 		offset += write.Size
 	}
+	if r.madeNs != 0 {
+		checkout.RedoFolderTimes(r.observed.Folders)
+	}
 	checkout.LeaveTraits(r.observed.Traits)
 	checkout.LeaveOut(r.litter)
 	return nil
