@@ -45,4 +45,20 @@ func TestACheckLandsItsOwnEditsAndNoOtherCommitsFiles(t *testing.T) {
 		c.prints(fmt.Sprintf("kept %d\n", i), "cat", "app")
 		c.prints("neat\n", "cat", "tidy")
 	}
+	const diff = "git diff origin/main > /tmp/diff; "
+	c.ok("tenant", "set", "default", "--required-check", diff+"sed 's/ *//' tidy > /tmp/new; mv /tmp/new tidy")
+	c.sh("seq 30 > app; echo '  neat' > tidy")
+	c.prints("neat\n", "cat", "tidy")
+	for i, gate := range []string{
+		"git -c user.name=c -c user.email=c@c rebase --whitespace=fix origin/main",
+		diff + "sed 's/ *$//' app > /tmp/app; tar -C /tmp -c app | tar -x",
+		diff + `id=$(sed 's/ *$//' app | git hash-object -w --stdin); export GIT_INDEX_FILE=/tmp/index
+			git update-index --add --cacheinfo 100644,$id,app; git checkout-index -f app`,
+	} {
+		c.ok("tenant", "set", "default", "--required-check", gate)
+		c.sh(fmt.Sprintf("sed -i '5s/$/  /; 20s/.*/mine%d/' app", i))
+		if got := c.ok("cat", "app"); !strings.Contains(got, fmt.Sprint("mine", i)) || strings.Contains(got, " ") {
+			t.Errorf("under `%s`, the file is %q", gate, got)
+		}
+	}
 }

@@ -21,9 +21,9 @@ type handing int
 
 const (
 	notHanded handing = iota
-	// inPatch counts against a file that was copied.
+	// inPatch counts against a file that was copied, unless that differs from the run's only in its spacing.
 	inPatch
-	// inTree counts against any other too, unless that differs from the run's only in its spacing.
+	// inTree counts against every copy, and against any other file that differs in more.
 	inTree
 	// byName counts against every file.
 	byName
@@ -135,7 +135,7 @@ func (r *Repository) isCopiedBack(path string, f *takenFile, left gitformat.Node
 	if err != nil || left.ID == runs.ID {
 		return false, err
 	}
-	if !isCopy && how == inTree && runs.Mode != 0 {
+	if (how == inPatch || !isCopy && how == inTree) && runs.Mode != 0 {
 		if isTidied, err := r.differsInSpacing(content, runs.ID); isTidied || err != nil {
 			return false, err
 		}

@@ -25,10 +25,15 @@ func (o *outline) learn(state outline) {
 	}
 }
 
-// isForwardPatch reports whether a program applies a patch as it is, which a formatter may have made.
-func isForwardPatch(writer string, all []string) bool {
+// mayFormat reports whether a program may be writing a formatter's result: it applies a patch as it is or mends its
+// spacing, or writes whole files that were made elsewhere.
+func mayFormat(writer string, all []string) bool {
 	command, _ := splitCommand(all)
-	return (writer == "patch" || command == "apply") && !slices.ContainsFunc(all, func(word string) bool {
+	if writer != "patch" && slices.Contains(unpackers, writer) || command == "checkout-index" {
+		return true
+	}
+	mendsSpacing := slices.ContainsFunc(all, func(word string) bool { return strings.HasPrefix(word, "--whitespace") })
+	return (writer == "patch" || command == "apply" || mendsSpacing) && !slices.ContainsFunc(all, func(word string) bool {
 		return word == "--reverse" || strings.HasPrefix(word, "-") && !strings.HasPrefix(word, "--") && strings.Contains(word, "R")
 	})
 }
@@ -51,7 +56,7 @@ func (r *Repository) isMergedBack(path string, f *takenFile, runs gitformat.Node
 		} else if err != nil {
 			return false, err
 		}
-		if left.hasSeamOnlyOf(other, own) && (!f.byForwardPatch || !left.hasSeamOnlyOf(changed, other) && left.hasOnlyLinesOf(own, other)) {
+		if left.hasSeamOnlyOf(other, own) && (!f.mayBeFormatted || !left.hasSeamOnlyOf(changed, other) && left.hasOnlyLinesOf(own, other)) {
 			return true, nil
 		}
 	}

@@ -23,9 +23,9 @@ type takenFiles struct {
 }
 
 type takenFile struct {
-	// command is git's, while the state in which that left the file is yet to be judged. byForwardPatch is true of the same.
+	// command is git's, while the state in which that left the file is yet to be judged. mayBeFormatted is true of the same.
 	command        *string
-	byForwardPatch bool
+	mayBeFormatted bool
 	isTaken        bool
 	// isOwn says that its state can be no copy, since git had handed nothing out, or has written it.
 	isOwn bool
@@ -89,7 +89,7 @@ func (r *Repository) noteCheckChange(by branch.FS, path string, replaces bool) e
 	}
 	words := by.Words()
 	command, _ := splitCommand(words)
-	f.command, f.byForwardPatch, f.byCopier = &command, isForwardPatch(writer, words), slices.Contains(unpackers, writer)
+	f.command, f.mayBeFormatted, f.byCopier = &command, mayFormat(writer, words), slices.Contains(unpackers, writer)
 	return err
 }
 
