@@ -33,8 +33,9 @@ func (w *worker) useImage(ctx context.Context, name string, command *sandbox.Com
 		unpacked, release, useErr := w.images.Use(ctx, named.Digest, imageSource{w, command.Tenant})
 		if useErr == nil {
 			command.Rootfs, command.IsImage, command.ImageEnv = unpacked.Root, true, unpacked.Env
-			if !slices.ContainsFunc(slices.Concat(command.Argv, command.Env), images.NamesCache) { // which asks for the shared one
-				command.ColdCache = command.ColdCache || unpacked.UsesCache()
+			asksForShared := slices.ContainsFunc(slices.Concat(command.Argv, command.Env), images.NamesCache)
+			if !command.ColdCache && !asksForShared && unpacked.UsesCache() {
+				command.ColdCache, command.CachesAtHome = true, true
 			}
 			return release, nil
 		}

@@ -1132,8 +1132,14 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A formatter was refused after `git show`](formatter-is-refused-after-git-show.md) | checks | fixed |
 | [Removing `.git` hid an old checkout](removed-repository-hides-an-old-checkout.md) | git | fixed |
 | [A backup that was copied in undid a rival](copied-backup-undoes-a-rival.md) | git | fixed |
-| [Python's `submit` waited for no thread](submit-waits-for-no-thread.md) | clients | fixed |
+| [Python's `submit` waits for no thread (open)](submit-waits-for-no-thread.md) | clients | open |
 | [TypeScript took a `Map` for empty](typescript-takes-a-map-for-empty.md) | clients | fixed |
 | [A rejected review stood by a similar file](rejected-review-stands-by-a-similar-file.md) | imports | fixed |
 | [`git ls-files` in any case omitted submodules](ls-files-in-any-case-omits-submodules.md) | git | fixed |
 | [A kept set-up outlives a later link (open)](kept-step-outlives-a-later-link.md) | checks | open |
+| [A review that was moved in two commits landed by half](review-moved-in-two-commits-lands-by-half.md) | imports | fixed |
+| [A kept step's folders were newer than its files](kept-steps-folders-are-newer-than-its-files.md) | checks | fixed |
+| [Python's `submit` waited for threads that only wait](submit-waits-for-threads-that-only-wait.md) | clients | fixed |
+| [A formatter was refused after `git diff`](formatter-is-refused-after-git-diff.md) | checks | fixed |
+| [Old picks slowed every import](old-picks-slow-every-import.md) | imports | fixed |
+| [A snapshot lost an image's cache](image-cache-is-lost-by-a-snapshot.md) | images | fixed |

@@ -21,7 +21,7 @@ const ownCaches = confine.Home + "/.cache"
 
 // cacheEnvironment leads tools to their caches. An image's variables and the command's own prevail.
 func cacheEnvironment(command *Command) []string {
-	if command.ColdCache { // all of its cache is its own
+	if command.ColdCache && !command.CachesAtHome { // all of its cache is its own
 		return []string{"XDG_CACHE_HOME=" + confine.Cache, "GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules}
 	}
 	return []string{

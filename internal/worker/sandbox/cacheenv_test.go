@@ -35,6 +35,8 @@ func TestAnImagesPathsInTheCacheAreTheRunsOwn(t *testing.T) {
 		},
 		{ImageEnv: image, Env: image[:1]}:  {image[0]},
 		{ImageEnv: image, ColdCache: true}: {image[0], "XDG_CACHE_HOME=/cache"},
+
+		{ImageEnv: image, ColdCache: true, CachesAtHome: true}: {"VENV=/home/agent/.cache/venv", "XDG_CACHE_HOME=/home/agent/.cache"},
 	} {
 		for _, want := range wants {
 			if got := environment(command); !slices.Contains(got, want) {

@@ -62,7 +62,7 @@ var javaProxyOptions = "-Dhttps.proxyHost=" + strings.Replace(confine.ProxyAddre
 // environment returns the program's variables, each name once with its last value.
 func environment(command *Command) []string {
 	image := command.ImageEnv
-	if !command.ColdCache {
+	if !command.ColdCache || command.CachesAtHome {
 		image = unshared(image)
 	}
 	var proxy []string
