@@ -96,6 +96,20 @@ The model in `opening_test.go` has one core, the real admission, a backlog of 45
 The last row is the cost: a core starts at most 24 attempts in the time that one takes to open, and at least 8 a second.
 In 12 mixes each of the model of shares, short windows went from 17.0% to 17.6% in `blackout` and from 2.1% to 3.1% in `brief`, with the same goodput. That was a draft whose bound held with quick calls too.
 
+On one machine, with the store held to about 5% of a core, seven pairs had a median first attempt of 0.6 to 1.6 s beyond its own time, against 1.6 to 5.4 s.
+They say nothing of throughput. Six shared their cores with other work, and each build landed more in some. The seventh, with the draft, landed 1,634 in 20 s against 1,519.
+
+### At full size
+
+Two trials had the same machines and seed, and an outage of 32 s that ended at second 77.3. Hosts took 17 to 26% of the stores' CPU in the first 30 s, so neither can be compared with the trials above.
+
+| landed a second, from second | 80 | 90 | 100 | 110 | 120 | 130 | 140 | 150 | in all | short windows |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| b532cef1, without | 11 | 27 | 1,447 | 5,274 | 4,237 | 3,720 | 4,468 | 7,348 | 502,464 | 640 of 955 |
+| 08de7289, with | 154 | 1,432 | 2,251 | 2,940 | 4,191 | 5,094 | 5,966 | 7,062 | 519,762 | 295 of 951 |
+
+It was kept, since runs land sooner, as many land in all, and half as many windows are short. **But it reached 90% of the rate about 10 s later.**
+
 ## Wrong guesses
 
 - That making sandboxes, or removing the dead ones' cgroups, was the wall. With the brief's load for each core and a quick store, three workers were back at their rate in 6 s, and their profile was flat.
@@ -103,7 +117,11 @@ In 12 mixes each of the model of shares, short windows went from 17.0% to 17.6% 
 
 ## What still stands in the way
 
-**The target was missed in both trials at full size,** at 17.5 and about 20 s, where it is 15 and the limit about 9. Neither had attempts open in turn.
-In the first, cold stores got through 86,000 attempts' reads in about 19 s, at 80% of their machines. That is little more than the 4,000 runs a second that keep arriving, so the stores decide how soon a backlog clears.
+**The target of 15 s was missed in all four trials at full size.** The first two took 17.5 and about 20 s. The two on busy hosts took about 35 s, and 45 s with attempts opening in turn. The limit is about 9.
+
+- **Cold stores.** In the first trial they got through 86,000 attempts' reads in about 19 s, at 80% of their machines. That is little more than the 4,000 runs a second that keep arriving.
+- **A slow climb.** With 08de7289, acceptances rose smoothly from 2,100 a second to 8,600 between seconds 112 and 160, though from 116 an attempt took only 0.3 to 0.6 s beyond its own time.
+  That is the shape of the pace of sleepers, which after congestion starts only a quarter more runs than have lately ended. We did not confirm it.
+- **129 runs of that trial were never started again,** and ended `worker_lost` after 86 s, as the benchmark began to kill what was left. [The likely cause](bugs/orphans-killed-while-their-requests-wait.md#what-is-left) is open.
 
 In the pair with a far store, both builds started only a few runs a second on each worker for the first 6 s, on idle cores. That was not explained.

@@ -1128,7 +1128,7 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A restored snapshot stayed on an old commit](restored-snapshot-stays-on-an-old-commit.md) | operator | fixed |
 | [Reading the queued ids stopped every run](queued-ids-stop-every-run.md) | core | fixed |
 | [The first worker to come back got the whole backlog](first-worker-gets-the-backlog.md) | core | fixed |
-| [Runs were killed while their requests were on the way](orphans-killed-while-their-requests-wait.md) | core | fixed |
+| [Runs were killed while their requests were on the way](orphans-killed-while-their-requests-wait.md) | core | partly fixed |
 | [A formatter was refused after `git show`](formatter-is-refused-after-git-show.md) | checks | fixed |
 | [Removing `.git` hid an old checkout](removed-repository-hides-an-old-checkout.md) | git | fixed |
 | [A backup that was copied in undid a rival](copied-backup-undoes-a-rival.md) | git | fixed |
