@@ -91,10 +91,6 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	if who.queuesIfBusy && canQueue(spec) && spec.SizeVT() <= limits.QueuedSpecSize {
 		overflow = spec
 	}
-	var place runPlace
-	if refusal == nil {
-		place, refusal = quotas.enterRun(time.Now(), request.Resent, overflow != nil, who.isQueue)
-	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
 		return enterTransit(&execution{
@@ -103,10 +99,14 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		}), nil
 	}
 	spec.Tenant = tenant.Name
-	return enterTransit(&execution{gateway: g, caller: who, overflow: overflow, place: place, Run: dispatch.Run{Kind: kind, Resent: request.Resent, Request: pb.Execute{
+	e := &execution{gateway: g, caller: who, overflow: overflow, Run: dispatch.Run{Kind: kind, Resent: request.Resent, Request: pb.Execute{
 		Spec: spec, Detach: request.Detach, Operator: operator, Reviewed: who.operator && spec.Apply != nil, ConfigEpoch: who.roster.config.Epoch,
 		MayQueue: overflow != nil,
-	}}}), nil
+	}}}
+	if e.place, refusal = quotas.enterRun(time.Now(), request.Resent, overflow != nil, who.isQueue); refusal != nil {
+		e.doubt = g.doubt(tenant.Name, spec.Id, refusal)
+	}
+	return enterTransit(e), nil
 }
 
 func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
@@ -159,6 +159,7 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 		}
 		e.doubt = e.gateway.doubt(spec.Tenant, spec.Id, err)
 	}
+	e.standByIfAccepted()
 	end, err := e.gateway.settle(ctx, e.caller.asking(e.Kind), e.doubt, !e.Request.Detach)
 	switch {
 	case err != nil:

@@ -64,6 +64,7 @@ type gateway struct {
 	lifetime   context.Context
 	standingBy sync.Map    // of standByKey to *keptRequest
 	attached   sync.Map    // of *execution to *pb.Execute: the requests whose callers wait
+	doubted    sync.Map    // of standByKey: the refused requests that stand by
 	handedOver atomic.Bool // it has been drained, and others have all of those
 	reserved   reservedImports
 	transit    transit.Requests

@@ -118,6 +118,23 @@ func (e *execution) standByAtLeader() {
 	}
 }
 
+// standByIfAccepted is for a request that was refused. If it repeats a live run, it may be the only one that can start that again.
+// A client that has run out of patience, or is a new process, does not say that it resends.
+func (e *execution) standByIfAccepted() {
+	if <-e.doubt.search.done; !e.doubt.search.known[e.doubt.id] {
+		return
+	}
+	g, keeper := e.gateway, e.gateway.keeper(e.caller, e.gateway.Finder, &e.Request)
+	keeper.Request.Digest = dispatch.Digest(&keeper.Request)
+	key := standByKey{e.doubt.id, keeper.Request.Digest}
+	if _, known := g.doubted.LoadOrStore(key, nil); !known {
+		go func() {
+			defer g.doubted.Delete(key)
+			keeper.standByAtLeader()
+		}()
+	}
+}
+
 // sendAgain is send for a run that another worker had. That one may still have it in its queue, accept it, and leave an orphan
 // while this copy waits in a queue or after it was refused. So unless this copy has been to the leader by then, the gateway
 // watches the other.

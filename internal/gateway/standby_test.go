@@ -11,8 +11,10 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -128,5 +130,44 @@ func TestASilentWorkersCopyIsWatchedForAsLongAsItMayBeAccepted(t *testing.T) {
 		leader.lost.Store(true)
 		placer.update(returning(0, 1))
 		leader.expectOffer(t)
+	})
+}
+
+// liveLeader knows one live run, and passes on the calls that wait for its loss.
+type liveLeader struct {
+	dispatch.Cluster
+	awaited chan *pb.AwaitLoss
+}
+
+func (l liveLeader) Ask(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	if await := request.GetAwaitLoss(); await != nil {
+		l.awaited <- await
+		return &pb.Response{Status: pb.Response_ENDED}, nil
+	}
+	return &pb.Response{Known: []string{"run"}, Runs: []*api.LiveRun{{Id: "run", Tenant: "blue", Summary: "true"}}}, nil
+}
+
+func (liveLeader) StoredEnds(string, []string) ([]string, uint64, error) { return nil, 0, nil }
+
+func TestARefusedRequestThatRepeatsALiveRunCanStartItAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := liveLeader{awaited: make(chan *pb.AwaitLoss, 1)}
+		g := &gateway{lifetime: t.Context(), node: &node.Node{}, Finder: dispatch.Finder{Cluster: leader}}
+		who := &caller{tenant: "blue", roster: newRoster(&pb.Config{Tenants: []*api.Tenant{{Name: "blue"}}})}
+		throttle := &g.quotas.of("blue").throttle
+		throttle.Tighten(time.Now(), &api.Refusal{Quota: api.QuotaShare})
+		e, err := g.admit(who, &api.RunRequest{Detach: true, Spec: &api.RunSpec{Id: "run", Command: []string{"true"}}})
+		if err != nil || e.doubt == nil {
+			t.Fatalf("the request was not refused: %v", err)
+		}
+		e.queued = &queue.Start{} // so that it looks in no directory
+		if _, err := e.answer(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		first := &pb.Execute{Spec: &api.RunSpec{Id: "run", Tenant: "blue", Command: []string{"true"}}}
+		if len(leader.awaited) == 0 || (<-leader.awaited).Digest != dispatch.Digest(first) {
+			t.Error("no gateway offers the run's request")
+		}
 	})
 }
