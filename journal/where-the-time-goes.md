@@ -55,3 +55,8 @@ The same cluster took seed 7802 for 150 s. Every node lost power between seconds
 
 In the first 15 s workers were 55% in the kernel, making sandboxes. While the backlog cleared, stores were 24% idle and workers 34%.
 Of 947 saturated windows 548 were short, the worst at 31%. When the drain of 45 s ended, 1 of 67 long runs had landed and 14 of 41 wide ones, and 2,800 others waited.
+
+## Ten times the size
+
+**The question.** What breaks first when agents with a mount come at 40,000 a second? Earlier trials of that size had agents that read through the socket, in few calls.
+Only 1,000 workers and their stores can show what grows with their number.

@@ -2,6 +2,7 @@ package branch_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,8 @@ func TestWhatWasPrefetchedIsForgottenWhenTheSnapshotMoves(t *testing.T) {
 type counting struct {
 	*branchtest.Workspace
 	lookups int
+	// away is a path whose lookups never end.
+	away string
 }
 
 type countedSnapshot struct {
@@ -48,6 +51,10 @@ func (c *counting) At(version uint64) branch.Snapshot {
 
 func (s countedSnapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
 	s.world.lookups++
+	if s.world.away != "" && slices.Contains(paths, s.world.away) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return s.Snapshot.Lookup(ctx, paths, content)
 }
 

@@ -1,8 +1,10 @@
 package branch
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -14,6 +16,8 @@ const (
 	// A stretch of fewer than shortestTrail paths is not worth a call of its own.
 	shortestTrail, longestFetch = 16, 256
 	trailPaths                  = 1 << 16
+	// trailWait bounds a fetch, since the attempt may never need the file whose stores are away.
+	trailWait = time.Second
 )
 
 // A Trail has, for paths that a run's attempts have looked up, those that came next with no pause between.
@@ -55,11 +59,17 @@ func (b *Branch) followTrail(path string) error {
 	rest, g.followed = rest[:min(len(rest), 2*g.followed+shortestTrail, longestFetch)], 0
 	paths := slices.DeleteFunc(slices.Clone(rest), func(path string) bool { return !b.wouldAsk(path) })
 	found, err := load(b, func(s Snapshot) ([]*pb.Entry, error) {
-		found, _ := s.Lookup(b.ctx, paths, true) // whoever needs one of the entries will meet an error again
+		ctx, cancel := context.WithTimeout(b.ctx, trailWait)
+		defer cancel()
+		found, _ := s.Lookup(ctx, paths, true) // whoever needs one of the entries will meet an error again
 		return found, nil
 	})
-	if err == nil && len(found) == len(paths) {
+	switch {
+	case err != nil:
+	case len(found) == len(paths):
 		b.keepAhead(paths, found)
+	default:
+		g.Trail = nil
 	}
 	return err
 }

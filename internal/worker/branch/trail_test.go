@@ -3,6 +3,7 @@ package branch_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
@@ -68,4 +69,18 @@ func TestWhatIsFetchedAlongATrailIsNotYetRead(t *testing.T) {
 	if conflicts := world.Commit(b); conflicts != nil {
 		t.Errorf("it lost %v", conflicts)
 	}
+}
+
+func TestARetryDoesNotWaitForAFileThatItNeverReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world, b := secondAttempt(t, 0)
+		world.away = onTrail(10)
+		began := time.Now()
+		for i := range 10 {
+			mustRead(t, b, onTrail(i), "old")
+		}
+		if waited := time.Since(began); waited > time.Second {
+			t.Errorf("it waited for %v", waited)
+		}
+	})
 }
