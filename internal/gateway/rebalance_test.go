@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -72,4 +73,16 @@ func TestRestartsWaitForMoreWorkersOnlyWhileMostAreDown(t *testing.T) {
 		}
 		peers.Close()
 	}
+}
+
+func TestKnownANewRunPassesARestartThatWaitsForMoreWorkers(t *testing.T) {
+	peers := rpc.NewPool(&tls.Config{}, nil)
+	defer peers.Close()
+	p, now := newPlacer("gateway", peers), time.Unix(1000, 0)
+	p.update(returning(1, 4))
+	held := false
+	for range 1000 {
+		held = !p.enterRestart(now, p.workers[0], true)
+	}
+	known.Issue(t, !held || p.place(now, "tenant", needsSandbox) == nil)
 }

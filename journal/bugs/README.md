@@ -1143,3 +1143,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A formatter was refused after `git diff`](formatter-is-refused-after-git-diff.md) | checks | fixed |
 | [Old picks slowed every import](old-picks-slow-every-import.md) | imports | fixed |
 | [A snapshot lost an image's cache](image-cache-is-lost-by-a-snapshot.md) | images | fixed |
+| [A retry waited for files that it never read](retry-waits-for-files-that-it-never-reads.md) | core | fixed |
+| [New runs pass a lost worker's restarts](new-runs-pass-a-lost-workers-restarts.md) | core | open |

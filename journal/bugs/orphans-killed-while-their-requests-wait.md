@@ -23,7 +23,7 @@ A gateway asks every 4 s until a restart is accepted. It watches a silent worker
 
 In a later trial, with an outage of 32 s, 129 of about 20,000 orphans were not started again in 86 s. That outage outlasted the client's patience of 30 s, and a request that is then made anew does not say that it is resent.
 
-- If such a request is refused, its gateway finds the run live and waits for its end, but never offers it to a worker. Commit 66abb90b mends that, with a test that fails without it. It is not merged, and has not run on a cluster.
+- If such a request is refused, its gateway finds the run live and waits for its end, but never offers it to a worker. That is mended, and `TestARefusedRequestThatRepeatsALiveRunCanStartItAgain` fails without the fix. It has not been tried at full size.
 - If it is not refused, it waits its turn at a worker before anybody learns that the run is an orphan. Behind a backlog that can take over 15 s.
 
 Neither was confirmed as the cause of those 129.

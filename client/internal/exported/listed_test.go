@@ -12,8 +12,9 @@ import (
 
 func TestANoteIsReadWholeOrNotAtAll(t *testing.T) {
 	name, file := filepath.Join(t.TempDir(), "note"), FileOf(0o100644, []byte{1, 2})
+	spaced := " two\nlines "
 	targets := []*target{
-		{Dir: "a", Whole: true, Files: map[string]File{"plain": file, "on two\nlines": Unknown, api.QuotePath("\xff"): file}},
+		{Dir: "a", Whole: true, Files: map[string]File{"plain": file, spaced: Unknown, api.QuotePath("\xff"): file}},
 		{Dir: "empty", Files: map[string]File{}},
 		{Dir: "b", Version: 3, Files: map[string]File{"gone": {}}},
 	}

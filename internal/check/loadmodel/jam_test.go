@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
@@ -54,7 +55,8 @@ func TestReadersAndTheWritersOfTheirFilesBothGetTheirShares(t *testing.T) {
 
 // In a mount a reader's first attempt spends 1.8 s on its files, which the promise does not count as its own time.
 // So the worst window is 3% short of the promise. See journal/a-retry-knows-its-way.md.
-func TestReadersInAMountLandAtTheirSecondAttempt(t *testing.T) {
+func TestKnownReadersInAMountAreJustShortOfTheirShare(t *testing.T) {
+	short := 0
 	for _, everyMs := range []int64{67, 17} {
 		s := defaults()
 		s.judge = true
@@ -62,5 +64,7 @@ func TestReadersInAMountLandAtTheirSecondAttempt(t *testing.T) {
 		if !r.allLanded() || r.maxAborts > 2 || r.share() < 0.75 {
 			t.Errorf("with a run every %d ms, one had %d aborts; %v", everyMs, r.maxAborts, r.shares)
 		}
+		short += r.shares.ShortWindows
 	}
+	known.Issue(t, short == 0, short)
 }
