@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"strings"
 	"testing"
@@ -50,6 +51,8 @@ func TestRecallNamesEveryIDThatTheStoresMayHaveMissed(t *testing.T) {
 	same(t, known(), "ended live")
 	c.pass(time.Minute)
 	same(t, known(), "stored ended new live")
+	recall.AbsentAtIndex = math.MaxUint64
+	same(t, known(), "live")
 }
 
 func TestARunThatWasKilledInTheQueueEndsAsItIsAccepted(t *testing.T) {
