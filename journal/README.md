@@ -238,3 +238,4 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md) | Why did a cluster that was up land so little, and then swing? |
 | [cheaper-records-and-copies](cheaper-records-and-copies.md) | What could be won back of a folder's import, and of a check's copy of `/cache`? |
 | [crowds-on-small-workers](crowds-on-small-workers.md) | Why were shares short after a power cut, and with a lost worker or zone? |
+| [check-of-the-faster-core](check-of-the-faster-core.md) | Did the changes to the log, the caches, retries and backlogs keep the promises under faults? |

@@ -68,3 +68,12 @@ Eighteen of them fail on one, and none passes where its predecessor failed. The 
 | `quickReads()` | as strict: it is the model's earlier settings, with the same bounds. **But two of its tests fail with the new defaults,** a mount on a real network. In `TestReadersAndTheWritersOfTheirFilesBothGetTheirShares` the readers then get 27 to 30% of their share, and `first-test` of the coding agents misses a bound. Neither was tried on a cluster |
 | `check-feels-its-mappings-being-watched:sigcont` | no race, and now `open`. It failed 40 of 40, ten on starved cores, and its control passes |
 | `stuck-copies-block-every-repair:late` | still a `race`: it failed 2 of 4. Pausing both sources until a copy was caught failed 5 of 6, but 0 of 10 on starved cores, and was dropped. **Its control could not be set up,** and now passes |
+
+## From 09f51df0 to b532cef1
+
+Another model that wrote none of the code read these diffs. No test was removed without a successor, and all but these are as strict or stricter.
+
+- The test of bytecode no longer compares with a cold step, since a warm checkout now shows the step's own times.
+- The load model's coding agents have the same bounds, but the pace now scales their reads, so they are not like for like.
+- The test of a stuck second placement is narrower, as the product is: only a silent or fenced worker's copy is watched.
+- Two new tests were weak, and have been mended. One passed at 77% of a share, and is now an expected failure. The other had lost the spaces around an odd name.

@@ -1145,3 +1145,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A snapshot lost an image's cache](image-cache-is-lost-by-a-snapshot.md) | images | fixed |
 | [A retry waited for files that it never read](retry-waits-for-files-that-it-never-reads.md) | core | fixed |
 | [New runs pass a lost worker's restarts](new-runs-pass-a-lost-workers-restarts.md) | core | open |
+| [The queue's questions fill the leader](queue-asks-the-leader-too-much.md) | core | open |
