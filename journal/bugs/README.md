@@ -1146,3 +1146,5 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [A retry waited for files that it never read](retry-waits-for-files-that-it-never-reads.md) | core | fixed |
 | [New runs pass a lost worker's restarts](new-runs-pass-a-lost-workers-restarts.md) | core | open |
 | [The queue's questions fill the leader](queue-asks-the-leader-too-much.md) | core | open |
+| [A sparse checkout overwrote a new file](checkout-overwrites-a-staged-file.md) | git | fixed |
+| [A copy made ahead filled the disk](spare-of-a-sparse-cache-fills-the-disk.md) | checks | fixed |
