@@ -1148,3 +1148,4 @@ The fixes were tried with the finders' own scripts. Those up to 0.4 were reviewe
 | [The queue's questions fill the leader](queue-asks-the-leader-too-much.md) | core | open |
 | [A sparse checkout overwrote a new file](checkout-overwrites-a-staged-file.md) | git | fixed |
 | [A copy made ahead filled the disk](spare-of-a-sparse-cache-fills-the-disk.md) | checks | fixed |
+| [A planted bug was caught only by luck](planted-restart-was-caught-by-luck.md) | tests | fixed |

@@ -234,19 +234,33 @@ func (s *simulation) crashAtEachStepInTurn() {
 	s.within(20*time.Second, func() bool { return s.faults.trap == "" })
 }
 
-// loseWorkerForAWhile pauses a worker that has runs until they have started again elsewhere, and has it race the new attempts.
+// loseWorkerForAWhile pauses or cuts off a worker that has runs until they have started again elsewhere, and has it race the new attempts.
 func (s *simulation) loseWorkerForAWhile() {
+	for range 6 {
+		s.offer(s.countingRun())
+	}
 	for range 20 {
 		s.offer(s.hotRun())
 		s.offer(s.mergingRun())
 	}
 	s.Sleep(s.Between(0, 300*time.Millisecond))
 	worker, before := world.Pick(s.World, s.workers...), s.Events[RestartBegan]
-	s.Note("story: %s is paused until its runs start again", worker.Name)
-	worker.Pause()
+	var mends []func()
+	if s.IntN(2) == 0 {
+		s.Note("story: %s is paused until its runs start again", worker.Name)
+		worker.Pause()
+		mends = append(mends, worker.Resume)
+	} else {
+		s.Note("story: %s hears no sequencer until its runs start again", worker.Name)
+		for _, sequencer := range s.sequencers {
+			mends = append(mends, s.Network.Sever(worker.Machine, sequencer.Machine))
+		}
+	}
 	s.within(30*time.Second, func() bool { return s.Events[RestartBegan] > before })
 	s.Sleep(s.Between(0, 500*time.Millisecond))
-	worker.Resume()
+	for _, mend := range mends {
+		mend()
+	}
 	s.Sleep(time.Second)
 }
 

@@ -93,6 +93,11 @@ func (s *simulation) hotRun() *trace.Run {
 	return s.newRun("hot", steps{{Op: script.Add, Path: s.some("hot/%d", 2), Number: 1}, s.think(100)})
 }
 
+// countingRun thinks for less than a lease, but for longer than a lost worker takes to return. It then needs no store to commit.
+func (s *simulation) countingRun() *trace.Run {
+	return s.newRun("counting", steps{{Op: script.Think, Number: 6000}, {Op: script.Incr, Name: s.some("counter%d", 3), Number: 1}})
+}
+
 // parkingRun is the other tenant's. It thinks until that is paused, and writes more than any shape sends inline.
 func (s *simulation) parkingRun() *trace.Run {
 	run := s.newRun("parking", steps{
